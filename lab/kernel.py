@@ -18,10 +18,19 @@ def need_congestion_control(name: str) -> None:
             raise SkipTest(f"the kernel lacks {name}") from None
 
 
-def need_ipsec_policies() -> None:
+def _need(option: str, *command: str) -> None:
     with sealed():
-        if subprocess.run("ip xfrm policy".split(), capture_output=True).returncode:
-            raise SkipTest("the kernel lacks CONFIG_XFRM_USER")
+        if subprocess.run(command, capture_output=True).returncode:
+            raise SkipTest(f"the kernel lacks CONFIG_{option}")
+
+
+def need_ipsec_policies() -> None:
+    _need("XFRM_USER", "ip", "xfrm", "policy")
+
+
+def need_egress_hook() -> None:
+    _need("NETFILTER_EGRESS", "nft",
+          "table netdev t { chain c { type filter hook egress device lo priority 0; }; }")
 
 
 @cache

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from test_device_block import SITE4, SITE6, block, leaves, shell, wire  # noqa: F401
 
-from lab import device
+from lab import device, kernel
 from lab.device import INTERFACE, SCRIPT
 from lab.runtime import ROOT, end_process, run, wait_until
 
@@ -63,6 +63,18 @@ def test_what_another_program_takes_away_is_put_back() -> None:
                   f"ip link delete {INTERFACE}"):
         shell(event)
         wait_until(lambda: settings() == whole, f"the block after '{event}'")
+
+
+def test_both_filters_follow_new_and_renamed_links() -> None:
+    def await_hooks(name: str) -> None:
+        wait_until(lambda: shell("nft list ruleset").count(f'"{name}"') == 2, f"{name}'s hooks")
+
+    kernel.need_egress_hook()
+    block()
+    shell("ip link add usb0 type veth")
+    await_hooks("usb0")
+    shell("ip link set usb0 name 'usb#1;'")
+    await_hooks("usb#1;")
 
 
 def test_every_rule_has_the_protocol_that_networkd_spares() -> None:

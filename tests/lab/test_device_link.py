@@ -204,11 +204,49 @@ def test_a_server_that_a_lease_names_is_kept_out_of_the_tunnel(wire: socket.sock
             assert SECRET not in carried
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1122: the filter sees only the IP layer")
-def test_a_packet_socket_is_blocked(wire: socket.socket) -> None:
+@pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
+def test_a_packet_socket_can_ask_for_a_lease_and_no_more(wire: socket.socket, event: str) -> None:
+    def reached() -> list[int]:
+        return [port for port in (53, 67) if leaves(
+            wire, program, "wan", 0x800, 0, 0, mac(ROUTER_MAC),
+            head=datagram(68, port, text=SECRET)[14:42])]
+
+    kernel.need_egress_hook()
     block()
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as program:
-        assert not leaves(wire, program, "wan", 0x800, 0, 0, mac(ROUTER_MAC))
+        shell(event)
+        assert reached() == [67]
+        run([SCRIPT, "down"])
+        assert reached() == [53, 67]
+
+
+@pytest.mark.parametrize("plug", [
+    "ip link add guest link wan type macvlan",
+    "ip link add guest type veth peer port; ip link add hub up type bridge; "
+    "ip link set port master hub up; ip link set wan master hub; "
+    "sysctl -eq net.bridge.bridge-nf-call-iptables=0"], ids=["macvlan", "bridge"])
+def test_a_guest_on_the_link_is_blocked(wire: socket.socket, plug: str) -> None:
+    def is_heard(text: bytes) -> bool:
+        with suppress(OSError):
+            guest.sendto(text, (ROUTER, 9))
+        while select.select([wire], [], [], 0.3)[0]:
+            if text in wire.recv(2000):
+                return True
+        return False
+
+    kernel.need_egress_hook()
+    shell(plug)
+    with open("/proc/thread-self/ns/net") as machine, sealed():
+        shell(f"nsenter --net=/proc/{os.getpid()}/fd/{machine.fileno()} "
+              "ip link set guest netns $$; ip link set guest up; "
+              "ip address add 198.18.200.3/24 dev guest")
+        guest = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    with guest:
+        wait_until(lambda: is_heard(b"before"), "the guest's network")
+        block()
+        assert not is_heard(SECRET)
+        run([SCRIPT, "down"])
+        wait_until(lambda: is_heard(b"after"), "the guest's network")
 
 
 def test_no_program_but_a_dhcp_client_hears_a_datagram_from_the_link(wire: socket.socket) -> None:
