@@ -1,4 +1,4 @@
-# Bug 1543: the whole device cannot serve a link-local name server (open)
+# Bug 1543: the whole device could not serve a link-local name server
 
 **Found by** a [newcomer's trial](newcomer-trial.md) (a model) before 0.5.0. It was then written down as a limit, with no number.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Such a query is bound to its interface, so no route can take it into the device, and the filter refuses it.
 
-**Not tried.** A NAT rule could turn it to the device, if the socket then takes an answer from another interface than its own.
+**Fix.** The filter sends a copy of the query into the device, which no socket binds. The query itself is turned to `lo` and dropped there, since a drop on the way out is an error for the program.
+The socket takes only what comes in on its own link. A packet that the machine sends to its own address counts as such, so the answer is copied too.
+NAT would have needed a listener in the client on every link, and connection tracking.
 
-**Test.** `test_a_query_to_a_link_local_name_server_is_answered` is a strict expected failure.
+**Cost.** It needs `CONFIG_NFT_DUP_IPV6`; without that, `up` gives its old advice. If two links share one link-local address, only one is served.
+
+**Test.** `test_a_query_to_a_link_local_name_server_is_answered`, by UDP and TCP. `test_no_query_reaches_a_link_local_name_server` guards the new way.

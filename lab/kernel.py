@@ -28,6 +28,10 @@ def need_ipsec_policies() -> None:
     _need("XFRM_USER", "ip", "xfrm", "policy")
 
 
+def need_packet_copies() -> None:
+    _need("NFT_DUP_IPV6", "nft", "table ip6 t { chain c { dup to ::1; }; }")
+
+
 def need_egress_hook() -> None:
     _need("NETFILTER_EGRESS", "nft",
           "table netdev t { chain c { type filter hook egress device lo priority 0; }; }")

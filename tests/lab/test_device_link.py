@@ -249,6 +249,19 @@ def test_a_guest_on_the_link_is_blocked(wire: socket.socket, plug: str) -> None:
         wait_until(lambda: is_heard(b"after"), "the guest's network")
 
 
+@pytest.mark.parametrize("event", ["true", "nft flush ruleset; ip link delete refract0"])
+def test_no_query_reaches_a_link_local_name_server(wire: socket.socket, event: str) -> None:
+    shell("ip address add fe80::2/64 dev wan nodad; "
+          f"ip neighbour add fe80::53 lladdr {ROUTER_MAC} dev wan")
+    server = ("fe80::53", 53, 0, socket.if_nametoindex("wan"))
+    block()
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as program:
+        shell(event)
+        assert not leaves(wire, program, *server)
+        run([SCRIPT, "down"])
+        assert leaves(wire, program, *server)
+
+
 def test_no_program_but_a_dhcp_client_hears_a_datagram_from_the_link(wire: socket.socket) -> None:
     block()
     for port in (68, 6881):

@@ -227,7 +227,7 @@ def test_the_block_outlives_a_reload_of_the_firewall_and_a_new_gateway_is_no_dev
 
     def ask_a_link_local_server():
         with lab.inside(host), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as program:
-            program.sendto(b"?", ("fe80::53", 53, 0, socket.if_nametoindex("eth0")))
+            program.sendto(b"?", ("fe80::53", 853, 0, socket.if_nametoindex("eth0")))
 
     with pytest.raises(PermissionError):
         ask_a_link_local_server()
