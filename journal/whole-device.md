@@ -31,7 +31,7 @@ The tunnel is the limit, so packets are read one at a time, with no offloads. Th
 | Store the table | Leaves the user's history on the disk |
 | **Count through 240.0.0.0/5, and store the count** | Chosen. It costs one synced write for 1,024 new names, on the client's own thread. |
 
-The usual 198.18.0.0/15 would be used up after 131,072 names. A page that invents a thousand names a second could use up the larger range in 19 to 37 hours; lookups then fail, and never go wrong.
+The usual 198.18.0.0/15 would be used up after 131,072 names. A page that invents a thousand names a second could use up the larger range in 19 to 37 hours; so [its end is rationed](bug-1128-a-page-uses-up-the-addresses.md).
 A program that refuses reserved addresses cannot be served.
 
 Other record types get "not implemented". An empty answer would be wrong, and to pass the query through the tunnel would often deliver it to the censored network's own resolver.

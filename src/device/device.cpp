@@ -30,6 +30,7 @@ bool may_obey_a_lease(const Endpoint& server) {
 
 void Device::handle_packet(ByteView packet, Instant now) {
   next_sweep_ = std::min(next_sweep_, now + kSweepInterval);
+  names_.pass_time(now);
   if (const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore)) {
     if (is_between_hosts(*segment) && connections_.handle_segment(*segment, now)) {
       handle_syn(*segment, now);

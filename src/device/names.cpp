@@ -2,9 +2,20 @@
 
 namespace refract::device {
 
+void Names::pass_time(Instant now) {
+  saved_ = std::min(kMostSaved, saved_ + (now - saved_until_.value_or(now)));
+  saved_until_ = now;
+}
+
 std::optional<IpAddress> Names::assign(const std::string& name) {
   if (const auto known = address_of(name)) {
     return known;
+  }
+  if (next_ >= kFirstRationed) {
+    if (saved_ < kRationTime) {
+      return std::nullopt;
+    }
+    saved_ -= kRationTime;
   }
   if (next_ == reserved_) {
     if (next_ > kEndOfNames - kReservedAtOnce || !reserve_(next_ + kReservedAtOnce)) {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "device/bench.hpp"
-#include "known_bug.hpp"
 #include "wire/error.hpp"
 
 namespace refract::device {
@@ -35,12 +34,23 @@ TEST(Names, GivesNoneThatIsNotStoredOrIsBeyondTheRange) {
 
 TEST(Names, APageCannotUseUpTheAddresses) {
   constexpr uint32_t kLeft = 2 * Names::kMost;
-  Names names(kEndOfNames - kLeft, [](uint32_t) { return true; });
-  ASSERT_TRUE(names.assign("page.example"));
+  Bench bench;
+  bench.names = Names(kEndOfNames - kLeft, [](uint32_t) { return true; });
+  const auto look_up = [&](const std::string& name) {
+    const Bytes query = query_for(name);
+    bench.device.handle_packet(
+        UdpPacket{{address_from(kOwn), 4000}, {address_from(kPeer), kDnsPort}, query}.encode(),
+        bench.now);
+    bench.written.clear();
+    return bench.names.address_of(name);
+  };
+  ASSERT_TRUE(look_up("page.example"));
   for (uint32_t name = 0; name < kLeft; ++name) {
-    names.assign(std::to_string(name) + ".page.example");
+    bench.now += 1ms;
+    look_up(std::to_string(name) + ".page.example");
   }
-  KNOWN_BUG(1128, { EXPECT_TRUE(names.assign("news.example")); });
+  bench.now += 1s;
+  EXPECT_TRUE(look_up("news.example"));
 }
 
 TEST(Names, ForgetsTheLongestUnused) {
