@@ -21,8 +21,14 @@ Under the ban, new users were served 27 s after the relays had closed.
 **Second fix.** A dead destination still made `/health` blame the uplink, and kept new users out for 25 s at a time, though downloads went on. Now bytes on any shard's open streams excuse the decoys' silence for a minute.
 That alone would hide a firewall or NAT that admits no new connection, so the excuse ends once three different hosts were dialed in vain with no answer between. Tunnels were not counted, since one stream that goes from relay to relay makes many.
 
-**What no evidence can settle.** With no bytes at all, a ban and a dead uplink send the relay the same packets: none. `/health` names both causes, and users are let in now and then.
+**What no evidence can settle.** With no bytes at all, a ban and a dead uplink send the relay the same packets: none. `/health` names both causes.
 Under a ban a failed dial still goes to another relay and gets no SOCKS 4, since "the host is down" would be a guess.
 
-**Tests.** `SessionTest.SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen`, which replaces one that wanted such a relay closed for good, and `BannedSessionTest.*`.
-`SessionTest.AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut` is expected to fail.
+**Third fix.** The relay need not settle it. It no longer closes, but reports the worst rank, and taps already choose by comparison. Beside a sound relay it so draws nobody ([bug 1472](bug-1472-an-unfit-relay-still-draws-users.md)).
+If all are banned, it draws users at once, and the first accepted dial or answered datagram ends the outage. A tunnel that comes in spite of the verdict is tried for 5 s before it is sent on, which also paces a client whose relays are all dead.
+The 5 s in every 30 are gone.
+
+**Its cost.** A banned, idle relay beside a sound one stays unused until that one refuses new users, or a decoy answers. While no sound relay has room, a dead one draws new users, who get SOCKS 3 after 10 to 15 s.
+An association that such a user opens is granted, and ends after 40 s of silence.
+
+**Tests.** `SessionTest.AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut`, which replaces two that wanted the 5 s in 30, `UplinkTest.ACallCanShowThatItIsOnlyABan`, `.WhoeverComesAllTheSame*` and `BannedSessionTest.*`.

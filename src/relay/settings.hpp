@@ -7,6 +7,7 @@
 #include "relay/catalogue.hpp"
 #include "relay/egress/egress_policy.hpp"
 #include "relay/egress/misses.hpp"
+#include "relay/egress/way.hpp"
 
 namespace refract::relay {
 
@@ -45,14 +46,11 @@ class Settings {
   // key, profile or decoy that is lacking, the second dials for which no port was left.
   [[nodiscard]] Misses& misses() const { return misses_; }
   [[nodiscard]] Misses& portless_dials() const { return portless_dials_; }
-  // When a shard last found its way out dead. Every shard then tries it.
-  [[nodiscard]] std::atomic<Instant>& last_outage() const { return last_outage_; }
-  // When the operator last asked whether it works.
+  [[nodiscard]] WayNews& news_of(Way way) const { return news_[static_cast<size_t>(way)]; }
+  // When the operator last asked whether the way out works.
   [[nodiscard]] std::atomic<Instant>& last_trial() const { return last_trial_; }
   // A shard's connections and names have both worked since then.
   [[nodiscard]] std::atomic<Instant>& last_success() const { return last_success_; }
-  // When a destination last sent a shard bytes.
-  [[nodiscard]] std::atomic<Instant>& last_bytes() const { return last_bytes_; }
 
  private:
   config::Fleet fleet_;
@@ -67,10 +65,9 @@ class Settings {
   uint64_t bundle_digest_ = 0;
   mutable Misses misses_;
   mutable Misses portless_dials_;
-  mutable std::atomic<Instant> last_outage_ = Instant::min();
+  mutable std::array<WayNews, 3> news_;
   mutable std::atomic<Instant> last_trial_ = Instant::min();
   mutable std::atomic<Instant> last_success_ = Instant::min();
-  mutable std::atomic<Instant> last_bytes_ = Instant::min();
 };
 
 }  // namespace refract::relay

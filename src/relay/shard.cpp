@@ -251,7 +251,6 @@ void Shard::ping(Instant now) {
   }
   context_.uplink.review(now);
   stats.outage = context_.uplink.outage();
-  context_.admission.set_way_out(context_.uplink.takes_new_users(now));
   context_.admission.review(settings, now);
   review_seats(now);
   stats.load = context_.admission.load(settings);

@@ -99,7 +99,7 @@ inline constexpr auto kEndingNames =
     std::to_array<std::string_view>({"closed", "reset", "aborted", "timed_out", "hole", "deposed"});
 
 // Why a shard cannot reach destinations for new users. The later outranks the earlier.
-enum class Outage : uint8_t { kNone, kResolver, kUplink, kUnnamedNat };
+enum class Outage : uint8_t { kNone, kIpv6, kResolver, kIpv4, kUplink, kUnnamedNat };
 
 struct Histogram {
   // In seconds.

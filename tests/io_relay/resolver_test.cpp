@@ -45,7 +45,7 @@ struct ResolverTest : testing::Test {
     const bool known = as_text(question).substr(1).starts_with("known");
     const uint16_t type = Reader(question.last(4)).u16();
     const bool answers = known && (type == 1 || ipv6);
-    if (type == 1 && lost_a_questions-- > 0) {
+    if ((type == 1 ? lost_a_questions : lost_aaaa_questions)-- > 0) {
       return;
     }
     ports.insert(from.endpoint().port);
@@ -87,10 +87,12 @@ struct ResolverTest : testing::Test {
   std::optional<int> aaaa_code = 0;
   std::optional<IpAddress> ipv6;
   int lost_a_questions = 0;
+  int lost_aaaa_questions = 0;
+  bool has_ipv4 = true;
   Bytes alias;
   int copies = 1;
   Poller poller;
-  Resolver resolver{poller};
+  Resolver resolver{poller, [this](const IpAddress& /*to*/) { return has_ipv4; }};
 };
 
 TEST_F(ResolverTest, LookupsOfOneNameShareAQueryThatOutlivesACancelledOne) {
@@ -259,6 +261,15 @@ TEST_F(ResolverTest, NeverAnswersFromInsideTheCall) {
 TEST_F(ResolverTest, AnIpv4AddressThatComesLateIsNotLost) {
   ipv6 = IpAddress::parse("2001:db8::7");
   lost_a_questions = 2;
+  Asker asker;
+  asker.lookup = resolver.resolve("known.example", asker);
+  EXPECT_EQ(wait_for(asker), (std::vector{address, *ipv6}));
+}
+
+TEST_F(ResolverTest, NorIsALateIpv6AddressOnAHostThatHasNoIpv4) {
+  ipv6 = IpAddress::parse("2001:db8::7");
+  lost_aaaa_questions = 1;
+  has_ipv4 = false;
   Asker asker;
   asker.lookup = resolver.resolve("known.example", asker);
   EXPECT_EQ(wait_for(asker), (std::vector{address, *ipv6}));

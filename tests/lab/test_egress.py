@@ -36,14 +36,17 @@ def test_a_relay_refuses_each_address_of_its_host_from_when_it_gets_it() -> None
         lab.output("client0", ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"])
 
 
-def test_users_leave_a_relay_whose_uplink_is_dead_and_it_comes_back() -> None:
+@pytest.mark.parametrize("rule", ["drop", "ip protocol tcp reject with tcp reset"])
+def test_users_leave_a_relay_whose_uplink_is_dead_and_it_comes_back(rule: str) -> None:
     with session.running("uplink", Options(taps=1, relays=2, clients=1, decoys=("news",))) as lab:
         page = ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"]
+        if rule != "drop":
+            page += ["--connect-to", f"::{lab.plan.origin.ipv4}:"]
         lab.output("client0", page)
         relay = max(lab.plan.relays,
                     key=lambda each: station.metrics(lab, each)["refract_relay_useful_bytes_total"])
         lab.output(relay, ["nft", "table inet dead { chain out {"
-                                  " type filter hook output priority 0; oifname eth0 drop; }; }"])
+                                  f" type filter hook output priority 0; oif eth0 {rule}; }}; }}"])
         assert "blocked in Varnia" in lab.output("client0", page)
         wait_until(lambda: not station.ready(lab, relay), "the relay to tell its operator")
         lab.output(relay, ["nft", "delete table inet dead"])

@@ -83,7 +83,25 @@ struct SessionTest : testing::Test, backplane::Sink {
     exchange();
   }
 
+  // As a client does that was sent away, and has found no better relay.
+  void come_back() {
+    session = std::make_shared<Session>(context, session->id() + 1, secret, now);
+    context.sessions.add(session);
+    client = std::make_shared<tunnel::Tunnel>(Role::kClient, secret, tunnel::Limits{});
+    std::destroy_at(&near);
+    std::construct_at(&near, Role::kClient, secret)->attach(client);
+    std::destroy_at(&far);
+    std::construct_at(&far, Role::kRelay, secret)->attach(session->tunnel());
+    offset = 0;
+  }
+
+  bool takes_new_users() {
+    context.stats.outage = context.uplink.outage();
+    return context.admission.is_accepting(*context.settings);
+  }
+
   uint32_t misses() {
+    context.stats.outage = context.uplink.outage();
     context.admission.review(*context.settings, now);
     return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
   }

@@ -103,35 +103,17 @@ TEST_F(SessionTest, APauseOfTheRelayIsNoDeadUplink) {
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }
 
-TEST_F(SessionTest, ARelayThatHasNeverHeardADecoyLetsUsersProveItsUplink) {
+TEST_F(SessionTest, AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut) {
   dial_in_vain();
-  go_on(28s);
-  EXPECT_FALSE(context.uplink.takes_new_users(now));
-  go_on(2s);
-  EXPECT_TRUE(context.uplink.takes_new_users(now));
+  for (int second = 0; second < 60; ++second, go_on(1s)) {
+    ASSERT_TRUE(takes_new_users());
+  }
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+  come_back();
   connect();
   exchange();
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
-}
-
-TEST_F(SessionTest, SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen) {
-  dial_in_vain();
-  probes().at(0)->become(Socket::State::kOpen, now);
-  go_on(1s);
-  dial_in_vain();
-  go_on(5s);
-  std::string open;
-  for (int second = 0; second < 60; ++second, go_on(1s)) {
-    open += context.uplink.takes_new_users(now) ? 'o' : '-';
-  }
-  EXPECT_TRUE(open.starts_with(std::string(23, '-'))) << open;
-  EXPECT_EQ(std::ranges::count(open, 'o'), 10) << open;
-}
-
-TEST_F(SessionTest, AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut) {
-  dial_in_vain();
-  go_on(6s);
-  KNOWN_BUG(530, { EXPECT_TRUE(context.uplink.takes_new_users(now)); });
+  EXPECT_EQ(misses(), 0);
 }
 
 // A download goes on while no decoy answers.
@@ -159,7 +141,7 @@ struct BannedSessionTest : SessionTest {
 TEST_F(BannedSessionTest, ABanByTheDecoysIsNoDeadUplink) {
   for (int again = 0; again < 5; ++again) {
     EXPECT_EQ(context.uplink.outage(), Outage::kNone);
-    EXPECT_TRUE(context.uplink.takes_new_users(now));
+    EXPECT_EQ(misses(), 0);
     dial_in_vain();
     download_for(20s);
   }
@@ -185,7 +167,7 @@ TEST_F(BannedSessionTest, AFirewallThatAdmitsNoNewConnectionIsOne) {
   dial_in_vain("198.18.0.3");
   download_for(1s);
   EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
-  EXPECT_FALSE(context.uplink.takes_new_users(now));
+  EXPECT_EQ(misses(), 15);
 }
 
 TEST_F(BannedSessionTest, OldBytesExcuseNothing) {
@@ -578,6 +560,8 @@ TEST_F(SessionTest, AnAbortedStreamKeepsItsPlaceAtTheClientWhileItHasOneAtTheRel
   EXPECT_EQ(client->stream_count(), 1);
   egress.peers.back().become(Socket::State::kRefused, now);
   exchange();
+  probes().at(0)->become(Socket::State::kOpen, now);
+  go_on(50ms);
   EXPECT_TRUE(client->settled());
   EXPECT_EQ(context.stats.streams, 0);
 }

@@ -1,6 +1,5 @@
 #include "relay/egress/uplink.hpp"
 
-#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -64,11 +63,11 @@ TEST_F(UplinkTest, ATrialThatFailsKeepsNoUserAway) {
   run_for(10s);
   EXPECT_LT(context.settings->last_success().load(), asked);
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
-  EXPECT_TRUE(context.uplink.takes_new_users(now));
+  EXPECT_TRUE(takes_new_users());
   decoys_answer = true;
   context.settings->last_trial() = now;
   run_for(1s);
-  EXPECT_EQ(context.uplink.judge_way_out(now), Uplink::Verdict::kWorks);
+  EXPECT_EQ(context.uplink.judge_way_out(now, now), Uplink::Verdict::kWorks);
 }
 
 TEST_F(UplinkTest, ItOutlivesAShortOne) {
@@ -236,22 +235,6 @@ TEST_F(UplinkTest, ADestinationWhoseWindowIsShutIsNotSilentUntilItIsAsked) {
   EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
 }
 
-TEST_F(UplinkTest, AStreamHearsThatItsOwnFamilyIsCutOff) {
-  config::Fleet fleet = small_fleet();
-  fleet.decoys.at(0).addresses.push_back(address("2001:db8:4::1"));
-  context.settings = settings_of(fleet);
-  egress.has_ipv6 = true;
-  ASSERT_TRUE(connect().endpoint.address.is_v4());
-  for (const Instant end = now + 1min; now < end; run_for(500ms)) {
-    for (FakeEgress::Peer& peer : egress.peers) {
-      if (!peer.endpoint.address.is_v4() && peer.listener != nullptr) {
-        peer.become(Socket::State::kOpen, now);
-      }
-    }
-  }
-  KNOWN_BUG(1227, { EXPECT_EQ(client->ending(id), Ending::kTunnelLost); });
-}
-
 TEST_F(UplinkTest, ANewAssociationGoesElsewhereThoughNobodyHasDialled) {
   associate();
   run_for(4s);
@@ -317,28 +300,184 @@ TEST_F(UplinkTest, AnAssociationWhoseLookupWasLostOutlivesAShortOutage) {
   }
 }
 
+// Taps pass over a relay with two misses more, and count a crowded one as having four.
 TEST_F(UplinkTest, AnUplinkThatStaysDeadDrawsNoUser) {
   dial_in_vain();
   run_for(10s);
-  ASSERT_EQ(context.uplink.outage(), Outage::kUplink);
-  bool has_drawn = false;
   for (int second = 0; second < 60; ++second, run_for(1s)) {
-    has_drawn |= context.uplink.takes_new_users(now);
+    ASSERT_EQ(misses(), 15);
   }
-  KNOWN_BUG(1472, { EXPECT_FALSE(has_drawn); });
 }
 
-TEST_F(UplinkTest, AnUplinkThatResetsEverySynIsNotBlamedOnTheSite) {
-  id = client->open({"198.18.0.1", 443}).value();
-  for (int second = 0; second < 30 && !client->ending(id); ++second, run_for(1s)) {
-    for (size_t index = 0, count = egress.peers.size(); index < count; ++index) {
-      if (egress.peers[index].listener != nullptr) {
-        egress.peers[index].become(Socket::State::kRefused, now);
+TEST_F(UplinkTest, WhoeverComesAllTheSameIsSentOnAfterAPause) {
+  dial_in_vain();
+  run_for(10s);
+  come_back();
+  dial_in_vain();
+  run_for(4s);
+  EXPECT_EQ(client->ending(id), std::nullopt) << "or it would make tunnels as fast as it can";
+  run_for(2s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+}
+
+TEST_F(UplinkTest, ACallCanShowThatItIsOnlyABan) {
+  dial_in_vain();
+  run_for(1min);
+  come_back();
+  associate();
+  ASSERT_TRUE(was_confirmed());
+  client->send_datagram(id, {"198.18.0.1", 3478}, Bytes(10), now);
+  for (int turn = 0; turn < 20; ++turn) {
+    run_for(5s);
+    egress.ports.at(0).arrive({address("198.18.0.1"), 3478}, Bytes(10), now);
+  }
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_LT(context.uplink.outage(), Outage::kIpv4);
+}
+
+// Each family of the uplink answers every SYN in one manner.
+struct TwoFamilies : UplinkTest {
+  using enum Socket::State;
+
+  TwoFamilies() {
+    config::Fleet fleet = small_fleet();
+    fleet.decoys.at(0).addresses.push_back(address("2001:db8:4::1"));
+    context.settings = settings_of(fleet);
+    egress.has_ipv6 = resolver_answers = true;
+    egress.source = address("198.18.9.9");
+  }
+
+  void run_for(Duration span) {
+    for (const Instant end = now + span; now < end; UplinkTest::run_for(100ms)) {
+      for (size_t index = 0, count = egress.peers.size(); index < count; ++index) {
+        FakeEgress::Peer& peer = egress.peers[index];
+        const Socket::State fate = peer.endpoint.address.is_v4() ? ipv4 : ipv6;
+        if (peer.listener != nullptr && peer.state == kConnecting && fate != kConnecting) {
+          peer.become(fate == kOpen && peer.endpoint.port == kClosedPort ? kRefused : fate, now);
+        }
       }
     }
   }
-  ASSERT_TRUE(client->ending(id));
-  KNOWN_BUG(1473, { EXPECT_NE(client->ending(id), Ending::kRefused); });
+
+  // Nothing if it was confirmed.
+  std::optional<Ending> dial(const std::string& host, uint16_t port = 443) {
+    id = client->open({host, port}).value();
+    for (const Instant end = now + 45s; now < end; run_for(100ms)) {
+      if (was_confirmed() || client->ending(id)) {
+        return client->ending(id);
+      }
+    }
+    return Ending::kReset;
+  }
+
+  static constexpr uint16_t kClosedPort = 81;
+  Socket::State ipv4 = kOpen;
+  Socket::State ipv6 = kOpen;
+};
+
+TEST_F(TwoFamilies, AStreamHearsThatItsOwnFamilyIsCutOff) {
+  ASSERT_EQ(dial("3ffe::1"), std::nullopt);
+  const tunnel::StreamId other = id;
+  ASSERT_EQ(dial("198.18.0.1"), std::nullopt);
+  ipv4 = kConnecting;
+  run_for(35s);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(context.uplink.outage(), Outage::kIpv4);
+  run_for(15s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(client->ending(other), std::nullopt);
+  ipv4 = kOpen;
+  run_for(1s);
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+}
+
+TEST_F(TwoFamilies, SoDoesAnAssociationAndTheNextGoesElsewhere) {
+  const auto call = [&](const char* peer) {
+    id = client->open(tunnel::Destination::association()).value();
+    run_for(1s);
+    client->send_datagram(id, {peer, 3478}, Bytes(10), now);
+    return id;
+  };
+  const tunnel::StreamId other = call("3ffe::1");
+  call("198.18.0.1");
+  ipv4 = kConnecting;
+  run_for(50s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(client->ending(other), std::nullopt);
+  associate();
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+}
+
+TEST_F(TwoFamilies, ADialInADeadFamilyMovesItsTunnelOnce) {
+  Uplink another(context.settings, egress, context.timers);
+  ipv4 = kConnecting;
+  EXPECT_EQ(dial("198.18.0.1"), Ending::kTunnelLost);
+  EXPECT_GT(misses(), 5);
+  another.review(now);
+  come_back();
+  EXPECT_EQ(dial("198.18.0.1"), Ending::kOverLimit);
+  EXPECT_EQ(dial("3ffe::1"), std::nullopt);
+  EXPECT_EQ(another.outage(), Outage::kIpv4);
+}
+
+TEST_F(TwoFamilies, ASiteWithBothIsReachedByTheOther) {
+  ipv4 = kConnecting;
+  dial("198.18.0.1");
+  id = client->open({"site.example", 443}).value();
+  exchange();
+  egress.queries.back().answer({"198.18.0.1", "3ffe::1"}, now);
+  run_for(3s);
+  EXPECT_TRUE(was_confirmed());
+}
+
+TEST_F(TwoFamilies, Ipv6IsMissedOnlyIfItHasEverWorked) {
+  ipv6 = kConnecting;
+  EXPECT_EQ(dial("3ffe::1"), Ending::kOverLimit);
+  EXPECT_EQ(misses(), 0);
+  ipv6 = kOpen;
+  EXPECT_EQ(dial("3ffe::1"), std::nullopt);
+  ipv6 = kConnecting;
+  EXPECT_EQ(dial("3ffe::1"), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kIpv6);
+}
+
+TEST_F(TwoFamilies, AnUplinkThatResetsEverySynIsNotBlamedOnTheSite) {
+  ipv4 = kRefused;
+  EXPECT_EQ(dial("198.18.0.1"), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kIpv4);
+  ipv6 = kRefused;
+  EXPECT_EQ(dial("198.18.0.1"), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+}
+
+TEST_F(TwoFamilies, NorIsOneThatDoesSoForAMoment) {
+  for (const Socket::State fault : {kRefused, kUnreachable}) {
+    run_for(10s);
+    ipv4 = ipv6 = fault;
+    const tunnel::StreamId hit = client->open({"198.18.0.2", 443}).value();
+    run_for(1s);
+    ipv4 = ipv6 = kOpen;
+    ASSERT_EQ(dial("198.18.0.1"), std::nullopt);
+    run_for(2s);
+    EXPECT_EQ(client->ending(hit), std::nullopt);
+  }
+}
+
+TEST_F(TwoFamilies, ASitesOwnRefusalIsPassedOn) {
+  EXPECT_EQ(dial("198.18.0.1", kClosedPort), Ending::kRefused);
+  EXPECT_EQ(dial("3ffe::1", kClosedPort), Ending::kRefused);
+  EXPECT_EQ(misses(), 0);
+}
+
+TEST_F(UplinkTest, SoItIsIfTheDecoysAreSilent) {
+  egress.source = address("198.18.9.9");
+  resolver_answers = true;
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  egress.peers.back().become(Socket::State::kRefused, now);
+  run_for(10s);
+  EXPECT_EQ(client->ending(id), Ending::kRefused);
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }
 
 TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {
@@ -349,19 +488,10 @@ TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {
     return client->ending(id);
   };
   ASSERT_EQ(ask_for_a_name(), Ending::kTunnelLost);
-  EXPECT_TRUE(context.uplink.takes_new_users(now));
-  context.stats.outage = context.uplink.outage();
+  EXPECT_TRUE(takes_new_users());
   EXPECT_GT(misses(), 5);
 
-  // Its client has found no better relay.
-  session = std::make_shared<Session>(context, 2, secret, now);
-  context.sessions.add(session);
-  client = std::make_shared<tunnel::Tunnel>(Role::kClient, secret, tunnel::Limits{});
-  std::destroy_at(&near);
-  std::construct_at(&near, Role::kClient, secret)->attach(client);
-  std::destroy_at(&far);
-  std::construct_at(&far, Role::kRelay, secret)->attach(session->tunnel());
-  offset = 0;
+  come_back();
   EXPECT_EQ(ask_for_a_name(), Ending::kNoResolver);
   connect();
   exchange();

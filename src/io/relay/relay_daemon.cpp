@@ -176,6 +176,11 @@ std::optional<std::string> trouble(const Shards& shards) {
     return "it can connect to no decoy, so its uplink seems dead, or they ban it; users go to "
            "other relays";
   }
+  if (stats.outage == relay::Outage::kIpv4 || stats.outage == relay::Outage::kIpv6) {
+    return fmt::format(
+        "it can connect to no decoy over IPv{}; users go to other relays, if any is better",
+        stats.outage == relay::Outage::kIpv4 ? 4 : 6);
+  }
   if (stats.outage == relay::Outage::kResolver) {
     return "its resolver answers for no decoy's name; users go to other relays, if any is better";
   }

@@ -18,10 +18,10 @@ constexpr size_t kMostNames = 2 * kMostQueries;
 // Long enough for one page's connections, and too short to tell a user much about the others.
 constexpr Duration kAnswerLife = 5s;
 constexpr Duration kTick = 250ms;
-// How long one family's addresses wait for the other's. A relay may reach only IPv4, so that gets
-// all of its tries.
-constexpr Duration kWaitForIpv6 = 50ms;
-constexpr Duration kWaitForIpv4 = 8s;
+// How long one family's addresses wait for the other's. That gets all of its tries, unless these
+// are of IPv4 and the host has a way to them.
+constexpr Duration kShortWait = 50ms;
+constexpr Duration kLongWait = 8s;
 constexpr size_t kMostChannels = 64;
 // c-ares reads the system's list of servers only for a new channel.
 constexpr Duration kSystemServersLife = 5s;
@@ -136,7 +136,8 @@ class Resolver::Channel final : private Poller::Watcher {
   std::unique_ptr<ares_channeldata, decltype(&ares_destroy)> channel_{nullptr, ares_destroy};
 };
 
-Resolver::Resolver(Poller& poller) : poller_(poller) {}
+Resolver::Resolver(Poller& poller, std::function<bool(const IpAddress&)> has_way_to)
+    : poller_(poller), has_way_to_(std::move(has_way_to)) {}
 
 // A channel answers its open queries as it goes, so it goes before them.
 Resolver::~Resolver() { channels_.clear(); }
@@ -257,7 +258,8 @@ void Resolver::Query::handle_addresses(const std::optional<std::vector<IpAddress
   if (--open == 0) {
     due = Instant();
   } else if (!addresses.empty()) {
-    due = boot_now() + (addresses.front().is_v4() ? kWaitForIpv6 : kWaitForIpv4);
+    const bool will_do = addresses.front().is_v4() && resolver.has_way_to_(addresses.front());
+    due = boot_now() + (will_do ? kShortWait : kLongWait);
   }
   resolver.next_due_ = std::min(resolver.next_due_, due);
 }

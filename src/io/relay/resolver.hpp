@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 #include <ares.h>
 
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -15,7 +16,7 @@ namespace refract::io {
 // for a few seconds. Names are held in memory only.
 class Resolver final {
  public:
-  explicit Resolver(Poller& poller);
+  Resolver(Poller& poller, std::function<bool(const IpAddress&)> has_way_to);
   ~Resolver();
 
   // Empty for the system's, which it follows within 5 s. Open queries go on with the old ones.
@@ -76,6 +77,7 @@ class Resolver final {
   void finish_queries(Instant now);
 
   Poller& poller_;
+  std::function<bool(const IpAddress&)> has_way_to_;
   std::vector<std::unique_ptr<Channel>> channels_;
   std::vector<Endpoint> servers_;
   absl::node_hash_map<std::string, Name> names_;

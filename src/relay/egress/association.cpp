@@ -32,6 +32,7 @@ bool Association::send_from(size_t socket, const Endpoint& to, ByteView payload)
   if (egress_.is_behind_unnamed_nat() || !policy_.permits(to.address, egress_)) {
     return false;
   }
+  way_ = std::min(way_, way_to(to.address));
   const auto port = ports_.find(socket);
   DatagramSocket* const open =
       port != ports_.end() ? port->second.socket.get() : open_socket(socket, to.address);
@@ -69,7 +70,7 @@ std::optional<Association::Answer> Association::receive(MutableBytes room, Insta
       return Answer{policy_.permits(arrival->from)
                         ? peers_.handle_answer(number, arrival->from, now)
                         : nullptr,
-                    arrival->size};
+                    arrival->size, way_to(arrival->from.address)};
     }
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include "relay/egress/egress.hpp"
 #include "relay/egress/egress_policy.hpp"
 #include "relay/egress/spare_sockets.hpp"
+#include "relay/egress/way.hpp"
 #include "tunnel/peer_table.hpp"
 
 namespace refract::relay {
@@ -18,6 +19,7 @@ class Association final : private tunnel::PeerTable::Network {
     const tunnel::Destination* peer = nullptr;
     // It may be more than there was room for.
     size_t size = 0;
+    Way way = Way::kIpv4;
   };
 
   // `listener` hears when receive() may have something.
@@ -30,6 +32,8 @@ class Association final : private tunnel::PeerTable::Network {
   std::optional<Answer> receive(MutableBytes room, Instant now);
   // Whether a lookup has gone unanswered since the last call.
   bool take_failed_lookup() { return std::exchange(has_failed_lookup_, false); }
+  // IPv4, unless all its peers have been of IPv6.
+  [[nodiscard]] Way way() const { return way_ == Way::kIpv6 ? way_ : Way::kIpv4; }
 
  private:
   struct Port final : Socket::Listener {
@@ -70,6 +74,7 @@ class Association final : private tunnel::PeerTable::Network {
   size_t last_read_ = 0;
   std::map<std::string, Question> questions_;
   bool has_failed_lookup_ = false;
+  Way way_ = Way::kAny;
 };
 
 }  // namespace refract::relay

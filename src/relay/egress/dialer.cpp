@@ -48,22 +48,33 @@ bool Dialer::ask_again(Instant now) {
   return true;
 }
 
+// The policy is asked again, since it may have changed.
+void Dialer::connect_again(Instant now) {
+  if (std::exchange(may_connect_again_, false)) {
+    state_ = State::kDialing;
+    failure_.reset();
+    choose(std::vector(chosen_.rbegin(), chosen_.rend()), now);
+  }
+}
+
 Dialer::State Dialer::advance(Instant now) {
   if (state_ != State::kDialing) {
     return state_;
   }
-  const size_t failed = std::erase_if(attempts_, [&](const auto& socket) {
-    if (socket->state() == Socket::State::kRefused) {
+  const size_t failed = std::erase_if(attempts_, [&](const Attempt& attempt) {
+    const Socket::State state = attempt.socket->state();
+    if (state == Socket::State::kRefused) {
       failure_ = State::kRefused;
+      was_refused_in_own_way_ |= attempt.way == way_;
     }
-    return socket->state() == Socket::State::kRefused ||
-           socket->state() == Socket::State::kUnreachable;
+    return state == Socket::State::kRefused || state == Socket::State::kUnreachable;
   });
   if (const auto open = std::ranges::find_if(
           attempts_,
-          [](const auto& socket) { return socket->state() != Socket::State::kConnecting; });
+          [](const Attempt& each) { return each.socket->state() != Socket::State::kConnecting; });
       open != attempts_.end()) {
-    socket_ = std::move(*open);
+    socket_ = std::move(open->socket);
+    way_ = open->way;
     finish(State::kOpen);
   } else if (failed > 0) {
     try_next(now);
@@ -121,6 +132,8 @@ void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
   if (untried_.empty()) {
     finish(addresses.empty() ? State::kUnknownName : State::kForbidden);
   } else {
+    chosen_ = untried_;
+    way_ = std::ranges::any_of(chosen_, &IpAddress::is_v4) ? Way::kIpv4 : Way::kIpv6;
     give_up_at_ = std::min(now + kLongestDial, began_ + kLongestWithLookups);
     try_next(now);
   }
@@ -135,7 +148,7 @@ void Dialer::try_next(Instant now) {
       if (!attempts_.empty() && !claim_.may_grow()) {
         attempts_.erase(attempts_.begin());
       }
-      attempts_.push_back(std::move(socket));
+      attempts_.push_back({std::move(socket), way_to(untried_.back())});
       last_started_ = now;
       started = true;
     } else if (egress_.can_probe(untried_.back()) && egress_.source_for(untried_.back())) {
@@ -155,6 +168,7 @@ void Dialer::try_next(Instant now) {
 
 void Dialer::finish(State state) {
   state_ = state;
+  untried_.clear();
   attempts_.clear();
   claim_.set_sockets(0);
   wake_at(kNever);

@@ -7,6 +7,7 @@
 #include "relay/egress/egress.hpp"
 #include "relay/egress/egress_policy.hpp"
 #include "relay/egress/spare_sockets.hpp"
+#include "relay/egress/way.hpp"
 #include "relay/timing/timers.hpp"
 
 namespace refract::relay {
@@ -39,6 +40,8 @@ class Dialer final : private Lookup::Listener, private Timed {
   State advance(Instant now);
   // Resumes a dial whose first lookup had no answer. False for any other.
   bool ask_again(Instant now);
+  // Tries a failed dial's addresses once more, the first time that it is called.
+  void connect_again(Instant now);
   // In kOpen.
   std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
 
@@ -46,6 +49,14 @@ class Dialer final : private Lookup::Listener, private Timed {
   // An attempt could not start, though it had a route and a descriptor.
   [[nodiscard]] bool lacked_port() const { return lacked_port_; }
   [[nodiscard]] Instant began() const { return began_; }
+  // The family of its socket, or else IPv4 unless all its addresses are of IPv6.
+  [[nodiscard]] Way way() const { return way_; }
+  [[nodiscard]] bool was_refused_in(Way way) const {
+    return state_ == State::kRefused && (way == Way::kAny || was_refused_in_own_way_);
+  }
+  [[nodiscard]] bool has_both_families() const {
+    return way_ == Way::kIpv4 && !std::ranges::all_of(chosen_, &IpAddress::is_v4);
+  }
   // A hash of the host.
   [[nodiscard]] size_t destination() const { return std::hash<std::string>()(host_); }
   // When the resolver answered, or long ago.
@@ -56,6 +67,11 @@ class Dialer final : private Lookup::Listener, private Timed {
   [[nodiscard]] bool lacks_addresses() const { return resolved_at_ < asked_at_; }
 
  private:
+  struct Attempt {
+    std::unique_ptr<Socket> socket;
+    Way way;
+  };
+
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
   void handle_no_answer(Instant now) override;
   void handle_shortage(Instant now) override;
@@ -73,6 +89,9 @@ class Dialer final : private Lookup::Listener, private Timed {
   State state_ = State::kDialing;
   bool lacked_port_ = false;
   bool may_ask_again_ = false;
+  bool may_connect_again_ = true;
+  bool was_refused_in_own_way_ = false;
+  Way way_ = Way::kIpv4;
   uint16_t port_ = 0;
   std::string host_;
   Instant began_;
@@ -81,8 +100,9 @@ class Dialer final : private Lookup::Listener, private Timed {
   Instant unanswered_at_ = Instant::min();
   std::unique_ptr<Lookup> lookup_;
   // Last first.
+  std::vector<IpAddress> chosen_;
   std::vector<IpAddress> untried_;
-  std::vector<std::unique_ptr<Socket>> attempts_;
+  std::vector<Attempt> attempts_;
   Instant last_started_;
   Instant give_up_at_;
   // What to report if no attempt succeeds: the first address's fate, or any refusal.

@@ -14,8 +14,6 @@ constexpr Duration kRound = 4s;
 // From one round's start to the next, however many dials fail.
 constexpr Duration kLeastGap = 1s;
 constexpr size_t kProbesPerRound = 3;
-constexpr Duration kClosedFor = 25s;
-constexpr Duration kOpenFor = 5s;
 // Long enough for a quiet stream to lose a keep-alive.
 constexpr Duration kBytesLife = 30s;
 // After so much quiet, open streams ask their destinations, and then the shard asks the decoys.
@@ -31,50 +29,115 @@ constexpr Duration kLastChance = 20s;
 constexpr Duration kResolversLag = 2 * kRound;
 // A failed lookup shows a need for the resolver until the verdict on that can be in.
 constexpr Duration kNeedLife = 2 * (kLeastGap + kRound) + kResolversLag;
+// How long a tunnel stays that has come in spite of an outage, of a part or of the whole way out.
 constexpr Duration kMoveAgain = 2min;
+constexpr Duration kMoveAgainIfCutOff = 5s;
 constexpr size_t kSilentDestinations = 3;
 constexpr Duration kLookAtFailure = 20ms;
 constexpr Duration kLookAtSlowDial = 500ms;
 
 }  // namespace
 
+// A crowded relay counts as 4, and a difference of 1 as none.
+uint32_t handicap_of(Outage outage) {
+  switch (outage) {
+    case Outage::kNone:
+      return 0;
+    case Outage::kIpv6:
+      return 2;
+    case Outage::kResolver:
+      return 7;
+    case Outage::kIpv4:
+      return 11;
+    default:
+      return 15;
+  }
+}
+
 Uplink::Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, Timers& timers)
     : settings_(settings),
       egress_(egress),
-      connections_(Check::Of::kConnections, settings, egress, timers),
-      names_(Check::Of::kNames, settings, egress, timers) {}
+      connections_(Check::Of::kConnections, Way::kAny, settings, egress, timers),
+      names_(Check::Of::kNames, Way::kAny, settings, egress, timers),
+      ipv4_{.check{Check::Of::kConnections, Way::kIpv4, settings, egress, timers}},
+      ipv6_{.check{Check::Of::kConnections, Way::kIpv6, settings, egress, timers}} {
+  for (Check* check : {&connections_, &ipv4_.check, &ipv6_.check}) {
+    check->on_connection = std::bind_front(&Uplink::note_connection, this);
+  }
+}
+
+void Uplink::note_connection(Way way, Instant now) {
+  connections_.note_answer(now);
+  family(way).check.note_answer(now);
+}
 
 State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   const State state = dialer.advance(now);
   names_.note_answer(dialer.resolved_at());
-  if (state == State::kOpen || state == State::kRefused) {
-    connections_.note_answer(now);
+  if (state == State::kOpen) {
+    note_connection(dialer.way(), now);
+    family(dialer.way()).check.note_bytes(now);
     return state;
   }
   if (state == State::kForbidden || state == State::kUnknownName || state == State::kCutOff ||
       (state == State::kDialing && now < dialer.began() + kSlowDial)) {
     return state;
   }
-  if (!dialer.lacks_addresses()) {
-    connections_.note_silence_of(dialer.destination());
-  }
-  const Instant since = std::max({dialer.began(), dialer.unanswered_at(), now - kAnswerLife});
   const Verdict verdict =
-      std::max(connections_.judge(since, now),
-               dialer.lacks_addresses() ? names_.judge(since, now) : Verdict::kWorks);
-  if (verdict == Verdict::kWorks) {
-    // The lookup may have been lost in an outage that is over by now.
-    return dialer.ask_again(now) ? State::kDialing : state;
-  }
+      std::max(judge_dial(connections_, dialer, now),
+               dialer.lacks_addresses() ? judge_dial(names_, dialer, now) : Verdict::kWorks);
   if (verdict == Verdict::kUnknown) {
     return State::kDialing;
   }
-  return connections_.is_dead() || should_move(tunnel_began, now) ? State::kCutOff
-                                                                  : State::kOwnFailure;
+  if (connections_.is_dead()) {
+    return connections_.sends_away(tunnel_began, kMoveAgainIfCutOff, now) ? State::kCutOff
+                                                                          : State::kDialing;
+  }
+  if (verdict == Verdict::kDead) {
+    return should_move(tunnel_began, now) ? State::kCutOff : State::kOwnFailure;
+  }
+  if (dialer.lacks_addresses()) {
+    // The lookup may have been lost in an outage that is over by now.
+    return dialer.ask_again(now) ? State::kDialing : state;
+  }
+  return judge_family(dialer, tunnel_began, now);
+}
+
+Uplink::Verdict Uplink::judge_dial(Check& check, const Dialer& dialer, Instant now) {
+  if (!dialer.lacks_addresses()) {
+    check.note_silence_of(dialer.destination());
+  }
+  // An uplink that refuses every connection would not leave the decoys silent.
+  if (dialer.was_refused_in(check.way()) && check.is_dead() &&
+      check.rejected_at() < now - kAnswerLife) {
+    check.note_answer(now);
+  }
+  return check.judge(std::max({dialer.began(), dialer.unanswered_at(), now - kAnswerLife}), now);
+}
+
+State Uplink::judge_family(Dialer& dialer, Instant tunnel_began, Instant now) {
+  Check& check = family(dialer.way()).check;
+  const Verdict verdict = judge_dial(check, dialer, now);
+  const bool goes_on = dialer.state() == State::kDialing;
+  if (verdict == Verdict::kWorks) {
+    // What turned a probe back, and is over by now, may have done the same to the dial.
+    if (!goes_on && now < dialer.began() + kAnswerLife &&
+        std::max(check.rejected_at(), connections_.rejected_at()) >= dialer.began() - kRound) {
+      dialer.connect_again(now);
+    }
+    return dialer.state();
+  }
+  if (verdict == Verdict::kUnknown || (goes_on && dialer.has_both_families())) {
+    return State::kDialing;
+  }
+  if (is_cut_off(dialer.way()) && check.sends_away(tunnel_began, kMoveAgain, now)) {
+    return State::kCutOff;
+  }
+  return goes_on ? State::kDialing : State::kOwnFailure;
 }
 
 bool Uplink::should_move(Instant tunnel_began, Instant now) const {
-  return tunnel_began < std::max(names_.dead_since(), now - kMoveAgain);
+  return names_.sends_away(tunnel_began, kMoveAgain, now);
 }
 
 Instant Uplink::next_look(const Dialer& dialer, Instant now) {
@@ -84,55 +147,72 @@ Instant Uplink::next_look(const Dialer& dialer, Instant now) {
 }
 
 void Uplink::review(Instant now) {
-  // A store that another shard's overtakes is made again at the next call.
-  bytes_at_ = std::max<Instant>(bytes_at_, settings_->last_bytes());
-  settings_->last_bytes() = bytes_at_;
-  const Instant since = settings_->last_outage();
-  connections_.judge(since, now);
-  names_.judge(since, now);
+  for (Check* check : {&connections_, &names_, &ipv4_.check, &ipv6_.check}) {
+    check->review(now);
+  }
   connections_.try_once(settings_->last_trial(), now);
   names_.try_once(settings_->last_trial(), now);
   settings_->last_success() = std::max<Instant>(
       settings_->last_success(), std::min(connections_.answered_at(), names_.answered_at()));
-  review_dependants(now);
+  review_dependants(ipv4_, now);
+  review_dependants(ipv6_, now);
 }
 
-void Uplink::review_dependants(Instant now) {
-  if (dependants_.empty() || (heard_at() > now - kQuietForStreams && !connections_.is_dead())) {
+void Uplink::review_dependants(Family& family, Instant now) {
+  auto& [check, dependants] = family;
+  const bool is_heard =
+      std::min(check.heard_at(), connections_.heard_at()) > now - kQuietForStreams;
+  if (dependants.empty() || (is_heard && !check.is_dead() && !connections_.is_dead())) {
     return;
   }
-  if (heard_at() < now - kQuietForDecoys) {
-    connections_.judge(now - kQuietForDecoys, now);
+  if (const Instant since = now - kQuietForDecoys; connections_.heard_at() < since) {
+    connections_.judge(since, now);
+  } else if (check.heard_at() < since) {
+    check.judge(since, now);
   }
   for (size_t woken = 0;
-       woken < kMostWokenAtOnce && dependants_.front()->woken_at_ <= now - kWakeInterval; ++woken) {
-    Dependant& next = *dependants_.front();
-    dependants_.splice(dependants_.end(), dependants_, next.place_);
+       woken < kMostWokenAtOnce && dependants.front()->woken_at_ <= now - kWakeInterval; ++woken) {
+    Dependant& next = *dependants.front();
+    dependants.splice(dependants.end(), dependants, next.place_);
     next.woken_at_ = now;
     next.is_doubted_ = true;
     next.wake_(now);
   }
 }
 
-Uplink::Verdict Uplink::judge_way_out(Instant now) {
-  if (outage() >= Outage::kUplink) {
+// Its peers are not known yet, and most have only IPv4.
+Uplink::Verdict Uplink::judge_way_out(Instant tunnel_began, Instant now) {
+  if (egress_.is_behind_unnamed_nat() ||
+      (ipv4_.check.is_out() && ipv4_.check.sends_away(tunnel_began, kMoveAgain, now))) {
     return Verdict::kDead;
   }
+  if (connections_.is_out()) {
+    return connections_.sends_away(tunnel_began, kMoveAgainIfCutOff, now) ? Verdict::kDead
+                                                                          : Verdict::kWorks;
+  }
   const Instant since = now - kAnswerLife;
-  const bool has_bytes = bytes_at_ >= since || connections_.may_be_banned(bytes_at_);
+  const bool has_bytes = connections_.bytes_at() >= since || connections_.may_be_banned();
   return has_bytes ? Verdict::kWorks : connections_.judge(since, now);
 }
 
-Uplink::Dependant::Dependant(Uplink& uplink, std::function<void(Instant)> wake, Instant now)
-    : uplink_(uplink),
-      wake_(std::move(wake)),
-      place_(uplink.dependants_.insert(uplink.dependants_.end(), this)),
-      heard_at_(now),
-      woken_at_(now) {}
+Uplink::Dependant::Dependant(Uplink& uplink, Way family, std::function<void(Instant)> wake,
+                             Instant now)
+    : uplink_(uplink), family_(family), wake_(std::move(wake)), heard_at_(now), woken_at_(now) {
+  std::list<Dependant*>& list = uplink.family(family).dependants;
+  place_ = list.insert(list.end(), this);
+}
 
-void Uplink::Dependant::note_life(Instant at) {
+void Uplink::Dependant::set_family(Way family) {
+  if (family != family_) {
+    std::list<Dependant*>& list = uplink_.family(family).dependants;
+    list.splice(list.end(), uplink_.family(std::exchange(family_, family)).dependants, place_);
+  }
+}
+
+void Uplink::Dependant::note_life(Way way, Instant at) {
   heard_at_ = std::max(heard_at_, at);
-  uplink_.bytes_at_ = std::max(uplink_.bytes_at_, at);
+  uplink_.connections_.note_bytes(at);
+  uplink_.family(way).check.note_bytes(at);
 }
 
 void Uplink::Dependant::note_failed_lookup(Instant now) {
@@ -151,7 +231,7 @@ Uplink::Verdict Uplink::Dependant::judge_resolver(Instant now) {
   }
   // A dead way out silences the resolver too, and is for is_lost() to judge.
   if (const Verdict way_out = connections.judge(names.dead_since(), now);
-      way_out != Verdict::kWorks && !connections.may_be_banned(uplink_.bytes_at_)) {
+      way_out != Verdict::kWorks && !connections.may_be_banned()) {
     return way_out == Verdict::kDead ? Verdict::kWorks : Verdict::kUnknown;
   }
   only_names_fail_since_ = std::max(since, names.dead_since());
@@ -159,37 +239,43 @@ Uplink::Verdict Uplink::Dependant::judge_resolver(Instant now) {
 }
 
 bool Uplink::Dependant::is_lost(Instant now) const {
-  const Check& connections = uplink_.connections_;
-  return connections.dead_since() <= now - kLastChance &&
-         !connections.may_be_banned(uplink_.bytes_at_) &&
-         std::max(heard_at_, connections.answered_at()) <= now - kLongestSilence;
+  const auto has_lasted = [&](const Check& check) {
+    return check.is_out() && check.dead_since() <= now - kLastChance &&
+           std::max(heard_at_, check.answered_at()) <= now - kLongestSilence;
+  };
+  return has_lasted(uplink_.connections_) || has_lasted(uplink_.family(family_).check);
 }
 
 Outage Uplink::outage() const {
-  if (egress_.is_behind_unnamed_nat()) {
-    return Outage::kUnnamedNat;
+  return egress_.is_behind_unnamed_nat() ? Outage::kUnnamedNat
+         : connections_.is_out()         ? Outage::kUplink
+         : is_cut_off(Way::kIpv4)        ? Outage::kIpv4
+         : names_.is_dead()              ? Outage::kResolver
+         : is_cut_off(Way::kIpv6)        ? Outage::kIpv6
+                                         : Outage::kNone;
+}
+
+// Many sound relays have a route for IPv6 that has never led anywhere.
+bool Uplink::is_cut_off(Way way) const {
+  return connections_.is_out() ||
+         (way == Way::kIpv4 ? ipv4_.check.is_out()
+                            : ipv6_.check.is_out() && ipv6_.check.has_carried());
+}
+
+void Uplink::Check::review(Instant now) {
+  WayNews& news = settings_->news_of(way_);
+  if (subject_ == Of::kConnections) {
+    // A store that another shard's overtakes is made again at the next call.
+    note_bytes(news.last_bytes);
+    news.last_bytes = bytes_at_;
   }
-  if (connections_.is_dead() && !connections_.may_be_banned(bytes_at_)) {
-    return Outage::kUplink;
-  }
-  return names_.is_dead() ? Outage::kResolver : Outage::kNone;
+  judge(news.last_outage, now);
 }
 
-bool Uplink::takes_new_users(Instant now) const {
-  return !egress_.is_behind_unnamed_nat() &&
-         (connections_.takes_new_users(now) || connections_.may_be_banned(bytes_at_));
-}
-
-// A firewall or a ban may keep the decoys, and nothing else, from this relay. Then only a user's
-// dial can show that the way out works, so users are let in now and then.
-bool Uplink::Check::takes_new_users(Instant now) const {
-  return !is_dead() || (now - dead_since_) % (kClosedFor + kOpenFor) >= kClosedFor;
-}
-
-bool Uplink::Check::may_be_banned(Instant bytes_at) const {
+bool Uplink::Check::may_be_banned() const {
   // Bytes of the round's first half may have been on their way when the uplink failed.
   return is_dead() && silent_destinations_.size() < kSilentDestinations &&
-         bytes_at > std::max(dead_since_ - kRound / 2, round_began_ - kBytesLife);
+         bytes_at_ > std::max(dead_since_ - kRound / 2, round_began_ - kBytesLife);
 }
 
 void Uplink::Check::note_silence_of(size_t destination) {
@@ -199,9 +285,9 @@ void Uplink::Check::note_silence_of(size_t destination) {
   }
 }
 
-Uplink::Check::Check(Of subject, const std::shared_ptr<const Settings>& settings, Egress& egress,
-                     Timers& timers)
-    : Timed(timers), subject_(subject), settings_(settings), egress_(egress) {}
+Uplink::Check::Check(Of subject, Way way, const std::shared_ptr<const Settings>& settings,
+                     Egress& egress, Timers& timers)
+    : Timed(timers), subject_(subject), way_(way), settings_(settings), egress_(egress) {}
 
 void Uplink::Check::note_answer(Instant now) {
   if (now > answered_at_ && now >= round_began_) {
@@ -220,7 +306,7 @@ Uplink::Verdict Uplink::Check::judge(Instant since, Instant now) {
   if (answered_at_ < since && !is_in_round_ && round_began_ <= now - kLeastGap) {
     start_round(now);
   }
-  return answered_at_ >= since ? Verdict::kWorks : Verdict::kUnknown;
+  return answered_at_ >= since || has_nobody_to_ask_ ? Verdict::kWorks : Verdict::kUnknown;
 }
 
 void Uplink::Check::try_once(Instant since, Instant now) {
@@ -237,6 +323,13 @@ void Uplink::Check::end_round() {
   wake_at(kNever);
 }
 
+// A family that has no route, and has never carried a byte, is not the relay's to lose.
+bool Uplink::Check::is_tested_by(const IpAddress& address) const {
+  return (way_ == Way::kAny ||
+          (way_ == way_to(address) && (has_carried() || egress_.source_for(address)))) &&
+         egress_.can_probe(address);
+}
+
 void Uplink::Check::start_round(Instant now) {
   is_trial_ = false;
   round_began_ = now;
@@ -246,6 +339,8 @@ void Uplink::Check::start_round(Instant now) {
   lookups_.clear();
   const std::vector<config::Decoy>& decoys = settings_->fleet().decoys;
   size_t probes = 0;
+  // The kernel is asked once for each family, however long the list.
+  std::array<std::optional<bool>, 2> is_usable;
   for (size_t left = decoys.size(); left > 0 && probes < kProbesPerRound; --left) {
     const size_t lap = turn_ / decoys.size();
     const config::Decoy& decoy = decoys[turn_++ % decoys.size()];
@@ -253,15 +348,16 @@ void Uplink::Check::start_round(Instant now) {
     std::vector<IpAddress> targets;
     for (size_t i = 0; i < decoy.addresses.size(); ++i) {
       const IpAddress& address = decoy.addresses[(lap + i) % decoy.addresses.size()];
-      if (egress_.can_probe(address) &&
-          std::ranges::count(targets, address.is_v4(), &IpAddress::is_v4) == 0) {
+      std::optional<bool>& usable = is_usable[static_cast<size_t>(way_to(address))];
+      usable = usable ? *usable : is_tested_by(address);
+      if (*usable && std::ranges::count(targets, address.is_v4(), &IpAddress::is_v4) == 0) {
         targets.push_back(address);
       }
     }
     probes += targets.empty() ? 0 : 1;
     if (subject_ == Of::kConnections) {
       for (const IpAddress& address : targets) {
-        sockets_.push_back(egress_.connect({address, decoy.port}, *this));
+        sockets_.emplace_back(way_to(address), egress_.connect({address, decoy.port}, *this));
       }
     } else if (!targets.empty()) {
       // With the dot, no line of /etc/hosts answers in the resolver's place.
@@ -269,7 +365,8 @@ void Uplink::Check::start_round(Instant now) {
     }
   }
   // With nobody to ask, there is no evidence against the way out.
-  if (probes == 0) {
+  has_nobody_to_ask_ = probes == 0;
+  if (has_nobody_to_ask_) {
     note_answer(now);
   }
 }
@@ -281,17 +378,22 @@ void Uplink::Check::handle_timer(Instant now) {
   }
   // A busy or paused shard may not yet have come round to an answer, so a late round is void.
   if (!is_dead() && now < round_began_ + kRound + kLeastGap) {
-    settings_->last_outage() = dead_since_ = now;
+    settings_->news_of(way_).last_outage = dead_since_ = now;
   }
   start_round(now);
 }
 
 void Uplink::Check::handle_socket(Instant now) {
-  if (std::ranges::any_of(sockets_, [](const auto& socket) {
-        return socket && (socket->state() == Socket::State::kOpen ||
-                          socket->state() == Socket::State::kRefused);
-      })) {
-    note_answer(now);
+  for (auto& [way, socket] : sockets_) {
+    if (!socket || socket->state() == Socket::State::kConnecting) {
+      continue;
+    }
+    if (socket->state() == Socket::State::kOpen) {
+      on_connection(way, now);
+      return;
+    }
+    socket.reset();
+    rejected_at_ = now;
   }
 }
 

@@ -8,16 +8,20 @@
 
 namespace refract::relay {
 
+// What a shard adds to the misses in its pings, so that taps prefer a relay that lacks less.
+[[nodiscard]] uint32_t handicap_of(Outage outage);
+
 // Tells a destination that is down from a relay that is cut off, which look the same to a dial.
 //
-// The way out works if anything has answered since the dial began. If nothing has, the shard
-// connects to a few listed decoys, and only their silence makes it dead. Users choose their
-// destinations but not the decoys, so dead destinations do not make a sound relay seem dead. The
-// resolver is judged likewise, by the decoys' names.
+// The way out works if any connection has been accepted since the dial began. If none has, the
+// shard connects to a few listed decoys, and only their failure makes it dead. Users choose their
+// destinations but not the decoys, so dead destinations do not make a sound relay seem dead. While
+// it works, each address family is judged likewise, and the resolver by the decoys' names.
 //
 // The decoys may also have banned the relay. Bytes that still arrive on open streams excuse their
 // silence, until dials to several destinations have failed too: a firewall or a full NAT lets old
-// connections go on, and admits no new one.
+// connections go on, and admits no new one. With no bytes only a user can tell a ban from an
+// outage. So no verdict closes a shard: taps choose it last, and it tries for whoever still comes.
 //
 // Quiet raises the same question while streams are open. Their own destinations are asked first,
 // with keep-alives, so a sound relay seldom troubles a decoy, and a ban resets no stream.
@@ -29,13 +33,14 @@ class Uplink {
   class Dependant {
    public:
     // `wake` is called every few seconds while the way out is in doubt.
-    Dependant(Uplink& uplink, std::function<void(Instant)> wake, Instant now);
+    Dependant(Uplink& uplink, Way family, std::function<void(Instant)> wake, Instant now);
     Dependant(const Dependant&) = delete;
     Dependant& operator=(const Dependant&) = delete;
-    ~Dependant() { uplink_.dependants_.erase(place_); }
+    ~Dependant() { uplink_.family(family_).dependants.erase(place_); }
 
-    // Its destination was heard from then.
-    void note_life(Instant at);
+    void set_family(Way family);
+    // Its destination was heard from then, in that family.
+    void note_life(Way way, Instant at);
     void note_failed_lookup(Instant now);
     // On the resolver, if it has failed this one, whose peers are all silent. It is dead only if it
     // stays silent while the way out works.
@@ -49,6 +54,7 @@ class Uplink {
     friend Uplink;
 
     Uplink& uplink_;
+    Way family_;
     std::function<void(Instant)> wake_;
     std::list<Dependant*>::iterator place_;
     Instant heard_at_;
@@ -68,18 +74,18 @@ class Uplink {
   [[nodiscard]] static Instant next_look(const Dialer& dialer, Instant now);
 
   // For a new association, which has no dial to show it. Ask again while it is unknown.
-  Verdict judge_way_out(Instant now);
+  Verdict judge_way_out(Instant tunnel_began, Instant now);
 
   // Call it many times a second. What another shard has found, this one checks at once, or a user
   // who was sent away could try them all in turn.
   void review(Instant now);
 
-  // Whether a tunnel that needs the dead resolver may find a better one elsewhere. Taps choose such
-  // a relay last, so one that has only just come here will not.
+  // Whether a tunnel that needs the dead resolver may find a better one elsewhere.
   [[nodiscard]] bool should_move(Instant tunnel_began, Instant now) const;
 
   [[nodiscard]] Outage outage() const;
-  [[nodiscard]] bool takes_new_users(Instant now) const;
+  // Whether the silence of that family's destinations is the relay's own fault.
+  [[nodiscard]] bool is_cut_off(Way way) const;
 
  private:
   // The evidence on connections or on names. While that is bad, rounds of probes follow each other.
@@ -87,21 +93,37 @@ class Uplink {
    public:
     enum class Of : uint8_t { kConnections, kNames };
 
-    Check(Of subject, const std::shared_ptr<const Settings>& settings, Egress& egress,
+    Check(Of subject, Way way, const std::shared_ptr<const Settings>& settings, Egress& egress,
           Timers& timers);
 
     void note_answer(Instant now);
+    void note_bytes(Instant at) { bytes_at_ = std::max(bytes_at_, at); }
+    // Exchanges findings with the other shards.
+    void review(Instant now);
     // Whether it has worked since then. It starts a round if that is unknown.
     Verdict judge(Instant since, Instant now);
     // Starts a round, unless one has begun since then. Its silence alone is no verdict.
     void try_once(Instant since, Instant now);
     void note_silence_of(size_t destination);
     // Whether only the decoys may be silent, given when bytes last came.
-    [[nodiscard]] bool may_be_banned(Instant bytes_at) const;
+    [[nodiscard]] bool may_be_banned() const;
+    [[nodiscard]] bool is_out() const { return is_dead() && !may_be_banned(); }
+    // Taps choose a relay with a dead part last, so a tunnel that has come since will find no
+    // better one for a while.
+    [[nodiscard]] bool sends_away(Instant tunnel_began, Duration stay, Instant now) const {
+      return tunnel_began < std::max(dead_since_, now - stay);
+    }
+    [[nodiscard]] Way way() const { return way_; }
     [[nodiscard]] bool is_dead() const { return dead_since_ != kNever; }
     [[nodiscard]] Instant dead_since() const { return dead_since_; }
     [[nodiscard]] Instant answered_at() const { return answered_at_; }
-    [[nodiscard]] bool takes_new_users(Instant now) const;
+    [[nodiscard]] Instant rejected_at() const { return rejected_at_; }
+    [[nodiscard]] Instant bytes_at() const { return bytes_at_; }
+    [[nodiscard]] Instant heard_at() const { return std::max(bytes_at_, answered_at_); }
+    [[nodiscard]] bool has_carried() const { return bytes_at_ != Instant::min(); }
+
+    // Hears in which family a decoy has accepted a connection.
+    std::function<void(Way, Instant)> on_connection;
 
    private:
     void handle_timer(Instant now) override;
@@ -110,13 +132,20 @@ class Uplink {
     void handle_no_answer(Instant /*now*/) override {}
     void start_round(Instant now);
     void end_round();
+    [[nodiscard]] bool is_tested_by(const IpAddress& address) const;
 
     Of subject_;
+    Way way_;
     const std::shared_ptr<const Settings>& settings_;
     Egress& egress_;
     Instant answered_at_ = Instant::min();
+    // When an open stream's destination was last heard, on any shard.
+    Instant bytes_at_ = Instant::min();
+    // When a probe last drew a reset or an ICMP error.
+    Instant rejected_at_ = Instant::min();
     Instant round_began_ = Instant::min();
     bool is_in_round_ = false;
+    bool has_nobody_to_ask_ = false;
     // Only the operator awaits this round.
     bool is_trial_ = false;
     Instant dead_since_ = kNever;
@@ -124,21 +153,28 @@ class Uplink {
     std::vector<size_t> silent_destinations_;
     // Decoys and their addresses take turns.
     size_t turn_ = 0;
-    std::vector<std::unique_ptr<Socket>> sockets_;
+    std::vector<std::pair<Way, std::unique_ptr<Socket>>> sockets_;
     std::vector<std::unique_ptr<Lookup>> lookups_;
   };
 
-  [[nodiscard]] Instant heard_at() const { return std::max(bytes_at_, connections_.answered_at()); }
-  void review_dependants(Instant now);
+  struct Family {
+    Check check;
+    // In the order in which they were last woken.
+    std::list<Dependant*> dependants;
+  };
+
+  Family& family(Way way) { return way == Way::kIpv4 ? ipv4_ : ipv6_; }
+  void note_connection(Way way, Instant now);
+  static Verdict judge_dial(Check& check, const Dialer& dialer, Instant now);
+  Dialer::State judge_family(Dialer& dialer, Instant tunnel_began, Instant now);
+  void review_dependants(Family& family, Instant now);
 
   const std::shared_ptr<const Settings>& settings_;
   Egress& egress_;
   Check connections_;
   Check names_;
-  // When an open stream's destination was last heard, on any shard.
-  Instant bytes_at_ = Instant::min();
-  // In the order in which they were last woken.
-  std::list<Dependant*> dependants_;
+  Family ipv4_;
+  Family ipv6_;
 };
 
 }  // namespace refract::relay

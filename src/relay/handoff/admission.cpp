@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "relay/egress/uplink.hpp"
 #include "wire/backplane/load.hpp"
 
 namespace refract::relay {
@@ -108,11 +109,10 @@ uint32_t Admission::rank(const Settings& settings) const {
   // Just enough to lose to a relay with as many misses, since a few users of one destination can
   // make any number.
   const uint32_t portless = std::min(settings.portless_dials().digits(reviewed_at_), 2U);
-  // Enough to lose even to a crowded relay.
-  const uint32_t nameless = stats_.outage == Outage::kResolver ? 7 : 0;
-  const uint32_t misses = settings.misses().digits(reviewed_at_) + portless + nameless;
+  const uint32_t misses =
+      settings.misses().digits(reviewed_at_) + portless + handicap_of(stats_.outage);
   // A full backplane does not count. It is most likely full for the other shards too.
-  const double share = load(settings);
+  const double share = stats_.outage == Outage::kUplink ? 1 : load(settings);
   const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);
   return Load{step, static_cast<uint32_t>(tunnels), misses}.pack();
 }
@@ -180,7 +180,7 @@ std::optional<Outcome> Admission::check_own_room(const Settings& settings,
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
-  if (!has_way_out_) {
+  if (stats_.outage == Outage::kUnnamedNat) {
     return Outcome::kNoWayOut;
   }
   if (!has_free_place(settings) ||

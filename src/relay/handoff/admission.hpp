@@ -31,7 +31,6 @@ class Admission {
   void set_busy(double busy) { busy_ = busy; }
   // How many the whole relay has for streams.
   void set_descriptors(size_t count) { descriptors_ = count; }
-  void set_way_out(bool exists) { has_way_out_ = exists; }
   // How long its packets wait on the backplane.
   void set_queue(Duration queue) { queue_ = queue; }
   // The pressure has lasted though next to no large seat is left.
@@ -140,7 +139,6 @@ class Admission {
   double busy_ = 0;
   size_t descriptors_ = INT32_MAX;
   bool is_full_of_chats_ = false;
-  bool has_way_out_ = true;
   // The mean over the last half second or so.
   Duration lag_{};
   Duration queue_{};

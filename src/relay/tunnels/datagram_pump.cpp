@@ -24,6 +24,7 @@ void DatagramPump::send(const tunnel::Datagram& datagram, Instant now) {
   if (session_.next_datagram(kUp) <= now) {
     session_.charge_datagram(kUp, datagram.payload.size(), now);
     association_.send(datagram.peer, datagram.payload, now);
+    way_out_.set_family(association_.way());
   }
   if (association_.take_failed_lookup()) {
     way_out_.note_failed_lookup(now);
@@ -41,7 +42,7 @@ void DatagramPump::handle_socket(Instant now) {
     const bool passes = answer->peer != nullptr && answer->size <= room.size();
     session_.charge_datagram(kDown, passes ? answer->size : 0, now);
     if (passes) {
-      way_out_.note_life(now);
+      way_out_.note_life(answer->way, now);
       session_.tunnel()->send_datagram(id_, *answer->peer, ByteView(room).first(answer->size), now);
       session_.poke(now);
     }

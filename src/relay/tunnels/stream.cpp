@@ -45,7 +45,7 @@ Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
 // Bytes show that the way out works when they arrive, which may be long before they are read.
 void Stream::handle_socket(Instant now) {
   if (way_out_ && socket_->readable() && !socket_->broken()) {
-    way_out_->note_life(now);
+    way_out_->note_life(family_, now);
   }
   session_.poke(*this, now);
 }
@@ -128,7 +128,7 @@ bool Stream::has_stalled() {
   const uint64_t delivered =
       leftover_ ? undelivered() : tunnel_.consumed(id_) - socket_->undelivered();
   return std::exchange(delivered_, delivered) == delivered && undelivered() > 0 &&
-         context_.uplink.outage() != Outage::kUplink;
+         !context_.uplink.is_cut_off(family_);
 }
 
 void Stream::give_way() {
@@ -140,7 +140,7 @@ void Stream::give_way() {
 // A user who has gone, has bytes left to read, or is done with the destination, does not wait.
 bool Stream::waits_in_vain(Instant now) {
   if (const auto heard = socket_->ask_for_life(now)) {
-    way_out_->note_life(*heard);
+    way_out_->note_life(family_, *heard);
   }
   return way_out_->is_lost(now) && !session_.deserted(now) && !socket_->readable() &&
          !socket_->is_seldom_asked() &&
@@ -154,7 +154,7 @@ void Stream::deliver_leftover(Instant now) {
 }
 
 void Stream::confirm(Instant now) {
-  way_out_.emplace(context_.uplink, [this](Instant at) { wake_at(at); }, now);
+  way_out_.emplace(context_.uplink, family_, [this](Instant at) { wake_at(at); }, now);
   tunnel_.confirm(id_);
 }
 
@@ -173,6 +173,7 @@ void Stream::dial(Instant now) {
   const Dialer::State state = context_.uplink.advance(*dialer_, session_.started(), now);
   if (state == Dialer::State::kOpen) {
     socket_ = dialer_->take_socket();
+    family_ = dialer_->way();
     dialer_.reset();
     confirm(now);
   } else if (state == Dialer::State::kDialing) {
@@ -209,7 +210,7 @@ void Stream::check_resolver(Instant now) {
 }
 
 void Stream::open_association(Instant now) {
-  const Uplink::Verdict verdict = context_.uplink.judge_way_out(now);
+  const Uplink::Verdict verdict = context_.uplink.judge_way_out(session_.started(), now);
   if (verdict == Uplink::Verdict::kUnknown) {
     wake_at(now + kLookAtVerdict);
   } else if (verdict == Uplink::Verdict::kDead) {

@@ -72,6 +72,7 @@ class Stream final : private Socket::Listener, private Timed {
   size_t window_ = 0;
   // A count that moves with what its destination takes, as of has_stalled(). Empty until then.
   std::optional<uint64_t> delivered_;
+  Way family_ = Way::kIpv4;
   bool ready_ = false;
   bool closed_ = false;
 };
