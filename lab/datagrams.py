@@ -55,15 +55,20 @@ class Plain:
 class Proxied(Plain):
     """The same through the proxy on a client's host."""
 
-    def __init__(self, lab: Lab, host: Host | str, port: int = station.PROXY_PORT) -> None:
+    def __init__(self, lab: Lab, host: Host | str, port: int = station.PROXY_PORT,
+                 password: str = "", proxy: str = "127.0.0.1") -> None:
         super().__init__(lab, host)
         with lab.inside(host):
-            self.control = socket.create_connection(("127.0.0.1", port), PATIENCE)
-        self.control.sendall(b"\5\1\0\5\3\0" + encode(("0.0.0.0", 0)))
-        reply = b"".join(self.control.recv(1) for _ in range(12))
-        if reply[:4] != b"\5\0\5\0":
+            self.control = socket.create_connection((proxy, port), PATIENCE)
+        greeting, welcome = b"\5\1\0", b"\5\0"
+        if password:
+            greeting = b"\5\1\2\1\1u" + bytes([len(password)]) + password.encode()
+            welcome = b"\5\2\1\0"
+        self.control.sendall(greeting + b"\5\3\0" + encode(("0.0.0.0", 0)))
+        reply = b"".join(self.control.recv(1) for _ in range(len(welcome) + 10))
+        if not reply.startswith(welcome + b"\5\0"):
             raise LabError(f"the proxy refused an association: {reply.hex()}")
-        _, self.proxy = decode(reply[5:])
+        _, self.proxy = decode(reply[-7:])
 
     def send(self, payload: bytes, peer: Peer) -> None:
         super().send(bytes(3) + encode(peer) + payload, self.proxy)

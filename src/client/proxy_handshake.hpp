@@ -18,6 +18,7 @@ class ProxyHandshake {
 
   // With a password, a program has to give it. Any user name will do.
   explicit ProxyHandshake(std::string password = "") : password_(std::move(password)) {}
+  [[nodiscard]] bool has_password() const { return !password_.empty(); }
 
   // Takes bytes. In kFailed, send the output and close.
   void handle_input(ByteView bytes);

@@ -4,6 +4,7 @@
 
 #include "client/socks_datagram.hpp"
 #include "io/system/clock.hpp"
+#include "io/system/os.hpp"
 #include "wire/invariant.hpp"
 
 namespace refract::io {
@@ -15,18 +16,23 @@ constexpr size_t kHeaderRoom = 512;
 }  // namespace
 
 DatagramPort::DatagramPort(Loop& loop, Socket& control, device::Entrance entrance,
-                           uint16_t program_port)
+                           uint16_t program_port, bool has_password)
     : loop_(loop),
       entrance_(entrance),
       socket_(control.get_executor()),
       endpoint_(from_asio(control.local_endpoint())),
       // By way of Endpoint, an IPv4 address that a listener for IPv6 has mapped is plain again.
       program_(to_asio(from_asio(control.remote_endpoint())).address(), program_port),
-      buffer_(tunnel::kLongestDatagram + kHeaderRoom) {
+      buffer_(tunnel::kLongestDatagram + kHeaderRoom),
+      has_password_(has_password) {
   socket_.open(program_.protocol());
   socket_.bind({to_asio(endpoint_).address(), 0});
   socket_.non_blocking(true);
   endpoint_.port = socket_.local_endpoint().port();
+  if (program_port == 0 && os::account_of(os::Transport::kUdp, endpoint_, endpoint_)) {
+    account_ = os::account_of(os::Transport::kTcp, from_asio(control.remote_endpoint()),
+                              from_asio(control.local_endpoint()));
+  }
 }
 
 void DatagramPort::start(client::StreamId association, std::function<void()> give_up) {
@@ -51,8 +57,22 @@ void DatagramPort::await_datagram() {
                              });
 }
 
+DatagramPort::Sender DatagramPort::identify_sender() const {
+  if (program_.port() != 0 || sender_.address() != program_.address()) {
+    return sender_ == program_ ? Sender::kProgram : Sender::kStranger;
+  }
+  if (!account_) {
+    return Sender::kProgram;
+  }
+  const asio::ip::tcp::endpoint sender(sender_.address(), sender_.port());
+  const auto account = os::account_of(os::Transport::kUdp, from_asio(sender), endpoint_);
+  return !account ? Sender::kGone : account == account_ ? Sender::kProgram : Sender::kStranger;
+}
+
+// A socket that has closed may have been anybody's, but with no password anybody may send.
 void DatagramPort::handle_datagram(ByteView bytes) {
-  if (sender_.address() != program_.address() || (program_.port() != 0 && sender_ != program_)) {
+  const Sender sender = identify_sender();
+  if (sender == Sender::kStranger || (sender == Sender::kGone && has_password_)) {
     complain("it came from another socket than the association's");
     return;
   }
@@ -61,7 +81,9 @@ void DatagramPort::handle_datagram(ByteView bytes) {
     complain("its SOCKS5 header is malformed, or marks a fragment");
     return;
   }
-  program_ = sender_;
+  if (sender == Sender::kProgram) {
+    program_ = sender_;
+  }
   if (!loop_.router().admits(entrance_, datagram->peer.host)) {
     return;
   }

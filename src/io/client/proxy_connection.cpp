@@ -176,8 +176,8 @@ bool ProxyConnection::open_port() {
     return false;
   }
   try {
-    port_ =
-        std::make_shared<DatagramPort>(loop_, socket(), entrance_, handshake_.datagram_source());
+    port_ = std::make_shared<DatagramPort>(loop_, socket(), entrance_, handshake_.datagram_source(),
+                                           handshake_.has_password());
   } catch (const std::system_error& error) {
     spdlog::warn("cannot open a UDP port for a program: {}", error.what());
   }

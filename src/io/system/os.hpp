@@ -83,6 +83,13 @@ extern const Duration kTimeToRead;
 tunnel::Connection::Insight insight(int socket);
 // The same, of the socket on this machine that has these ends.
 tunnel::Connection::Insight insight(const Endpoint& local, const Endpoint& remote);
+// Takes the descriptor that a further thread needs for that.
+void prepare_insight();
+// Whose socket on this machine has these ends. Nothing if there is none, or the system does not
+// say.
+enum class Transport : uint8_t { kTcp, kUdp };
+std::optional<uint32_t> account_of(Transport transport, const Endpoint& local,
+                                   const Endpoint& remote);
 
 // Connections to decoys, where times matter. What a system cannot measure is nothing, or zero.
 

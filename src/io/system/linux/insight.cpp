@@ -16,8 +16,15 @@ namespace {
 // The same in every network namespace. A lookup by it finds unbound sockets too.
 constexpr uint32_t kLoopbackIndex = 1;
 
+// Each thread has its own, so that none takes another's answer or waits for a lock.
+int kernel() {
+  thread_local int fd = -1;
+  fd = fd >= 0 ? fd : socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  return fd;
+}
+
 // Opened at the start, since programs' connections may take every descriptor.
-const int kKernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+const int kOfTheMainThread = kernel();
 
 template <typename Body>
 struct NetlinkMessage {
@@ -32,6 +39,10 @@ asio::ip::tcp::endpoint endpoint_of(int fd, decltype(getsockname) ask) {
   return endpoint;
 }
 
+asio::ip::tcp::endpoint endpoint_of(const Endpoint& endpoint) {
+  return {asio::ip::make_address(endpoint.address.to_string()), endpoint.port};
+}
+
 void put(const asio::ip::tcp::endpoint& endpoint, void* address, uint16_t& port) {
   port = htons(endpoint.port());
   if (endpoint.address().is_v4()) {
@@ -43,22 +54,24 @@ void put(const asio::ip::tcp::endpoint& endpoint, void* address, uint16_t& port)
 
 // The socket at the other end of a connection, as sock_diag(7) describes it, if this kernel has it.
 std::optional<inet_diag_msg> other_end_of(const asio::ip::tcp::endpoint& theirs,
-                                          const asio::ip::tcp::endpoint& ours) {
+                                          const asio::ip::tcp::endpoint& ours,
+                                          uint8_t protocol = IPPROTO_TCP) {
   NetlinkMessage<inet_diag_req_v2> question{
       {.nlmsg_len = sizeof question,
        .nlmsg_type = SOCK_DIAG_BY_FAMILY,
        .nlmsg_flags = NLM_F_REQUEST},
       {.sdiag_family = static_cast<uint8_t>(theirs.protocol().family()),
-       .sdiag_protocol = IPPROTO_TCP,
+       .sdiag_protocol = protocol,
        .id = {.idiag_if = kLoopbackIndex,
               .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   inet_diag_sockid& id = question.body.id;
-  put(theirs, id.idiag_src, id.idiag_sport);
-  put(ours, id.idiag_dst, id.idiag_dport);
+  // For UDP the kernel takes the ends the other way round.
+  put(protocol == IPPROTO_TCP ? theirs : ours, id.idiag_src, id.idiag_sport);
+  put(protocol == IPPROTO_TCP ? ours : theirs, id.idiag_dst, id.idiag_dport);
 
   NetlinkMessage<inet_diag_msg> answer{};
-  ::send(kKernel, &question, sizeof question, MSG_DONTWAIT);
-  recv(kKernel, &answer, sizeof answer, MSG_DONTWAIT);
+  ::send(kernel(), &question, sizeof question, MSG_DONTWAIT);
+  recv(kernel(), &answer, sizeof answer, MSG_DONTWAIT);
   // For want of the connection, the kernel describes a listener on its port.
   const bool found =
       answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.idiag_state != TCP_LISTEN;
@@ -83,9 +96,16 @@ tunnel::Connection::Insight insight(int socket) {
 }
 
 tunnel::Connection::Insight insight(const Endpoint& local, const Endpoint& remote) {
-  return insight_from(
-      other_end_of({asio::ip::make_address(local.address.to_string()), local.port},
-                   {asio::ip::make_address(remote.address.to_string()), remote.port}));
+  return insight_from(other_end_of(endpoint_of(local), endpoint_of(remote)));
+}
+
+void prepare_insight() { kernel(); }
+
+std::optional<uint32_t> account_of(Transport transport, const Endpoint& local,
+                                   const Endpoint& remote) {
+  const auto found = other_end_of(endpoint_of(local), endpoint_of(remote),
+                                  transport == Transport::kTcp ? IPPROTO_TCP : IPPROTO_UDP);
+  return found && found->idiag_inode != 0 ? std::optional(found->idiag_uid) : std::nullopt;
 }
 
 }  // namespace refract::io::os

@@ -116,6 +116,8 @@ size_t unacknowledged(int socket, size_t at_most) {
 
 tunnel::Connection::Insight insight(int /*socket*/) { return {}; }
 tunnel::Connection::Insight insight(const Endpoint&, const Endpoint&) { return {}; }
+void prepare_insight() {}
+std::optional<uint32_t> account_of(Transport, const Endpoint&, const Endpoint&) { return {}; }
 
 const cover::System kSystem = cover::System::kWindows;
 
