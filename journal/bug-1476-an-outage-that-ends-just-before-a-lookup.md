@@ -6,6 +6,8 @@
 
 **Cause.** A prompt and whole answer is believed at once.
 
-**Not fixed.** No fix was tried. The name could keep its old address for one more round trip.
+**Fix.** A name keeps its old address for a second after the lookup, and for good if that answers meanwhile.
 
-**Test.** `SilentPeerTest.ItStaysIfAnOutageEndsJustBeforeTheLookup` is expected to fail.
+**Cost.** A name that has really moved is followed a second later. A peer whose round trip is over a second can still lose the race.
+
+**Test.** `SilentPeerTest.ItStaysIfAnOutageEndsJustBeforeTheLookup`.

@@ -13,6 +13,8 @@ constexpr Duration kAskAgain = 10s;
 constexpr Duration kLongestAwaited = 3s;
 // A query is repeated after this long, so a slower lookup has probably lost a try.
 constexpr Duration kSlowLookup = 1s;
+// The datagram that began a lookup may be the first to get through, and its answer be on its way.
+constexpr Duration kLastWord = 1s;
 constexpr size_t kMostHeld = 2 * PeerTable::kMostNames;
 constexpr size_t kMostHeldBytes = 6 * kLongestDatagram;
 constexpr Duration kLongestHold = DatagramSender::kLongestWait;
@@ -43,6 +45,9 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
   }
   std::erase_if(names_, [&](const auto& entry) { return entry.second.used + kPeerLife <= now; });
   const auto found = names_.find(to.host);
+  if (found != names_.end()) {
+    found->second.move_if_due(now);
+  }
   const bool has_address = found != names_.end() && !found->second.addresses.empty();
   if (has_address) {
     Name& name = found->second;
@@ -64,7 +69,7 @@ bool PeerTable::look_up(const std::string& name) {
   if (std::ranges::count(lookups_, name) > 0) {
     return true;
   }
-  if (lookups_.size() == kMostNames) {
+  if (lookups_.size() == kMostNames || !network_.may_look_up()) {
     return false;
   }
   network_.look_up(lookups_.emplace_back(name));
@@ -100,7 +105,16 @@ void PeerTable::Name::follow(std::span<const IpAddress> found, Instant now) {
   });
   was_spared = !was_spared && (lacks_a_family || asked_at < now - kSlowLookup);
   if (!was_spared) {
-    addresses = std::move(chosen);
+    next_addresses = std::move(chosen);
+    moves_at = addresses.empty() ? now : now + kLastWord;
+    move_if_due(now);
+  }
+}
+
+void PeerTable::Name::move_if_due(Instant now) {
+  if (now >= moves_at) {
+    addresses = std::exchange(next_addresses, {});
+    moves_at = kNever;
   }
 }
 
@@ -196,7 +210,7 @@ const Destination* PeerTable::handle_answer(size_t socket, const Endpoint& from,
   }
   if (const auto name = names_.find(peer->second.named.host);
       name != names_.end() && std::ranges::count(name->second.addresses, from.address) > 0) {
-    name->second.in_vain_since = kNever;
+    name->second.in_vain_since = name->second.moves_at = kNever;
     name->second.was_spared = false;
   }
   return &peer->second.named;

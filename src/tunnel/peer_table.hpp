@@ -31,6 +31,7 @@ class PeerTable {
   class Network {
    public:
     virtual ~Network() = default;
+    [[nodiscard]] virtual bool may_look_up() const { return true; }
     // To be answered by one call of handle_lookup().
     virtual void look_up(const std::string& name) = 0;
     // Opens that socket if need be. A number serves one family. False if there is no way there.
@@ -58,6 +59,9 @@ class PeerTable {
   struct Name {
     // At most one of each family.
     std::vector<IpAddress> addresses;
+    // They replace those at `moves_at`, unless one of those answers first.
+    std::vector<IpAddress> next_addresses;
+    Instant moves_at = kNever;
     Instant used;
     // Since when it has been sent to with neither an answer nor a lookup, less long pauses.
     Instant in_vain_since = kNever;
@@ -66,6 +70,7 @@ class PeerTable {
     // The last lookup was not believed, and no peer has answered since.
     bool was_spared = false;
 
+    void move_if_due(Instant now);
     void follow(std::span<const IpAddress> found, Instant now);
   };
 

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
-
 namespace refract::tunnel {
 namespace {
 
@@ -79,6 +77,7 @@ TEST_F(PeerTableTest, ItFollowsANameThatHasMovedAndFallenSilent) {
   EXPECT_EQ(sent.size(), 12) << "none waits for the second lookup";
   ASSERT_EQ(lookups, 2);
   resolve("vpn", {"198.18.0.2"});
+  now += 1s;
   send("vpn");
   EXPECT_EQ(last_address(), "198.18.0.2");
 }
@@ -110,6 +109,7 @@ TEST_F(PeerTableTest, ACallStaysWithAServerThatAnswersOrIsStillListed) {
   EXPECT_EQ(lookups, 1);
   resolve("call", {"198.18.0.2", "198.18.0.1"});
   table.handle_lookup("call", std::nullopt, now);
+  now += 1s;
   sent.clear();
   send("call");
   ASSERT_EQ(sent.size(), 1);
@@ -124,6 +124,7 @@ struct SilentPeerTest : PeerTableTest {
   }
   std::string address_after(std::initializer_list<const char*> answer) {
     resolve("call", answer);
+    now += 1s;
     sent.clear();
     send("call");
     return sent.empty() ? "none" : last_address();
@@ -164,9 +165,13 @@ TEST_F(SilentPeerTest, AnAnswerWithoutItsFamilyIsBelievedTheSecondTime) {
 TEST_F(SilentPeerTest, ItStaysIfAnOutageEndsJustBeforeTheLookup) {
   send_until_a_lookup();
   resolve("call", {"198.18.0.2"});
-  ASSERT_EQ(answerer(first), "call");
   send("call");
-  KNOWN_BUG(1476, { EXPECT_EQ(last_address(), "198.18.0.1"); });
+  EXPECT_EQ(last_address(), "198.18.0.1");
+  now += 300ms;
+  ASSERT_EQ(answerer(first), "call");
+  now += 2s;
+  send("call");
+  EXPECT_EQ(last_address(), "198.18.0.1");
 }
 
 TEST_F(PeerTableTest, ADatagramToEachOfItsNamesAtOnceArrives) {
