@@ -8,4 +8,4 @@
 
 **Not fixed.** No fix was tried.
 
-**Test.** None yet.
+**Test.** `DownloadsOnly.ACallsLargeDatagramsAreOnTime` is expected to fail. It does not show the case of rationing.

@@ -6,6 +6,9 @@
 
 **Cause.** A relay learns that it is outdated only from failed flows. The trial of the way back is shorter than the longest message. A dead uplink looks like a ban by the decoys, which only a user's dial can disprove.
 
-**Not fixed.** No fix was tried for what those earlier changes left.
+**Fix, for the uplink.** Such a relay no longer opens now and then, but [ranks itself last](bug-530-a-ban-closed-sound-relays.md). It draws users only if no other relay accepts them.
 
-**Test.** `UplinkTest.AnUplinkThatStaysDeadDrawsNoUser` is expected to fail. It shows only the uplink's case.
+**Left.** No fix was tried for the other two. An outdated relay could be known in advance only by a generation in the pings, which changes the backplane's protocol.
+The answer to a Measure is made in XDP, whose longest body is 1,536 bytes, so a longer trial would have to come from the tap's daemon.
+
+**Tests.** `UplinkTest.AnUplinkThatStaysDeadDrawsNoUser`. `Path.ItTriesItForATagWithAFullSegmentToo` is expected to fail.

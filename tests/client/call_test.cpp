@@ -1,5 +1,6 @@
 #include "client/echo_client.hpp"
 #include "client/socks_datagram.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -9,7 +10,8 @@ const tunnel::Destination kPeer{"turn.example", 3478};
 // Each datagram holds the time at which it was sent.
 class CallTest : public testing::Test {
  protected:
-  explicit CallTest(Scheduler scheduler = {}) : world_(sites(), 1, scheduler) {
+  explicit CallTest(Scheduler scheduler = {}, std::vector<Site> listed = sites())
+      : world_(std::move(listed), 1, scheduler) {
     world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
       relay_ = tunnel;
       far_id_ = event.stream;
@@ -76,6 +78,20 @@ TEST_F(CallTest, ACallIsOnTimeAndItsSpendingEndsWithIt) {
   EXPECT_GE(in_time(up_), 0.95 * 1500);
   EXPECT_GE(in_time(down_), 0.95 * 1500);
   EXPECT_LE(run(30s), idle + 1);
+}
+
+struct DownloadsOnly : CallTest {
+  DownloadsOnly() : CallTest({}, {site({.download = 3000, .calls = 20})}) {}
+};
+
+TEST_F(DownloadsOnly, ACallsLargeDatagramsAreOnTime) {
+  for (int tick = 0; tick < 1000; ++tick, run(20ms)) {
+    Bytes payload = stamp();
+    payload.resize(1200);
+    client_.send_datagram(id_, kPeer, payload, world_.now());
+  }
+  ASSERT_FALSE(up_.empty());
+  KNOWN_BUG(1470, { EXPECT_GE(in_time(up_), 950); });
 }
 
 TEST_F(CallTest, OneWhoOnlyListensGetsACallsRoomToo) {

@@ -1,5 +1,6 @@
 // What crosses the backplane joined: Emits that the gate splits, and ACKs that a tap holds.
 
+#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 #include "wire/backplane/unpack.hpp"
 
@@ -94,6 +95,14 @@ TEST_P(Path, TheAnswerToALongDatagramTriesTheWayBack) {
   const auto answer = take(relay);
   EXPECT_GE(answer.body.size(), kMaxPacket);
   EXPECT_EQ((Message{answer.header, answer.body}.as<Measure>().value().round), sent.round);
+}
+
+TEST_P(Path, ItTriesItForATagWithAFullSegmentToo) {
+  relay.port.send_padded(*relay.port.find(1), Measure{path->now()}, kMaxDatagram, path->now());
+  relay.inbox.clear();
+  send(Interface::kBackplane, next_frame(relay));
+  const size_t tried = take(relay).body.size();
+  KNOWN_BUG(1472, { EXPECT_GE(tried, sizeof(Tagged) + kMaxPacket); });
 }
 
 class Holding : public Path {
