@@ -27,4 +27,7 @@ The probe would also go to every destination. The search comes too late, since t
 that port tells the address from a stranger's, and the kernel answers that SYN. A filter in the host's kernel that knows the relay's own SYNs by their sequence numbers might stop it, unless the NAT is a
 proxy; that was not built. `public_addresses` closes it.
 
-**Tests.** `WayOut.*`, `DialerTest.DialsNothingFromBehindANat*` and `test_a_relay_behind_a_nat_serves_only_once*`. `test_users_cannot_reach_the_relays_host_through_a_nat` is the expected failure for what is left.
+**Second fix.** The search is now made, as a second line. When a dial connects, the relay asks its kernel whether the other end is on this host, at the dialled port, and if so resets it and gives SOCKS 2.
+The service sees a connection but no byte. It costs two questions to the kernel for each dial. It misses UDP, and a NAT that changes a port or leads to another address of the host.
+
+**Tests.** `test_no_byte_reaches_a_relays_host_through_a_nat*`, `WayOut.*`, `DialerTest.DialsNothingFromBehindANat*` and `test_a_relay_behind_a_nat_serves_only_once*`. `test_users_cannot_reach_the_relays_host_through_a_nat` is the expected failure for what is left.

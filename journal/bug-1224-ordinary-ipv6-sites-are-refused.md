@@ -11,5 +11,6 @@
 **Cost.** A NAT64 outside that /29 can again be used to reach a closed host with such an address, unless its prefix is in `egress.deny`.
 
 **Left.** `3ffe:4f8:1::a01:1` is still refused, since it is just what a translator's 10.1.0.1 looks like. So are the common forms within the relay's /29. `egress.allow` opens a single address.
+The only evidence that no translator serves such an address is silence, of the resolver or of a probe. To open it on that would bring bug 935 back, so it stays closed.
 
 **Tests.** `TranslatorTest.SoDoThoseThatEndInZerosOrReadAsUnassigned`. `SoDoesOneThatOnlyLooksTranslated` is expected to fail.

@@ -7,9 +7,9 @@
 **Cause.** A refusal counts as proof that the way out works. Egress addresses are checked only when they are added. AAAA is awaited for only 50 ms after A.
 
 **Fix.** Only an accepted connection is proof. A refusal is passed on once one has been accepted in its family since the dial began, or if the decoys are silent, which an uplink that refuses everything would not leave them.
-If a probe was turned back meanwhile and the way then works, the dial is tried once more. A lost egress address is a [dead family](bug-1227-one-family-of-the-uplink-dies.md). The resolver waits for AAAA unless the host has a way to the IPv4 address.
+The dial is then [tried once more](bug-1704-a-blip-is-blamed-on-the-site.md). A lost egress address is a [dead family](bug-1227-one-family-of-the-uplink-dies.md). The resolver waits for AAAA unless the host has a way to the IPv4 address.
 
 **Cost.** On a quiet relay a refusal comes a round trip to a decoy later, and up to a second if refusals follow each other. Under a silent ban it takes up to 8 s.
 A ban by resets, or the only decoy's server being down, now looks like a dead uplink to an idle relay, as a [silent ban](bug-530-a-ban-closed-sound-relays.md) does.
 
-**Tests.** `TwoFamilies.AnUplinkThatResetsEverySynIsNotBlamedOnTheSite` and the three after it, `ResolverTest.NorIsALateIpv6AddressOnAHostThatHasNoIpv4`, and `test_users_leave_a_relay_whose_uplink_is_dead_and_it_comes_back`.
+**Tests.** `TwoFamilies.AnUplinkThatResetsEverySynIsNotBlamedOnTheSite` and the four after it, `ResolverTest.NorIsALateIpv6AddressOnAHostThatHasNoIpv4`, and `test_users_leave_a_relay_whose_uplink_is_dead_and_it_comes_back`.

@@ -6,6 +6,10 @@
 
 **Cause.** Users have no accounts, so limits bind a tunnel and not a person.
 
-**Not fixed.** No fix was tried.
+**Fix, for lookups.** Once a shard has 4,096 under way, a tunnel that has 32 gets no more. It took 2 tunnels to make other users' lookups fail, and now takes 129.
 
-**Test.** None yet.
+**Cost.** Meanwhile a tunnel's further names get SOCKS 1.
+
+**Left.** All the rest. A limit for each person needs accounts, which the design rules out. A cap on unanswered UDP was not built, since it would also cut off programs that only send, such as loggers.
+
+**Tests.** `DialerTest.AFewTunnelsCannotTakeAllOfTheResolver` and `test_greedy_user.py`. `AssociationTest.AHostThatNeverAnswersCannotBeFlooded` is expected to fail.

@@ -6,7 +6,7 @@
 namespace refract::relay {
 namespace {
 
-EgressPolicy policy_of(const config::Fleet& fleet) {
+EgressPolicy policy_of(const config::Fleet& fleet, const config::Relay& self) {
   std::vector<Prefix> denied = fleet.egress.deny;
   const auto deny_node = [&](const config::Node& node) {
     denied.push_back({node.address});
@@ -20,7 +20,11 @@ EgressPolicy policy_of(const config::Fleet& fleet) {
     }
     std::ranges::copy(relay.public_addresses, std::back_inserter(denied));
   }
-  return {fleet.egress.allow, denied, fleet.egress.closed_ports};
+  std::vector<Prefix> own = self.public_addresses;
+  for (const IpAddress& address : self.egress_addresses) {
+    own.push_back({address});
+  }
+  return {fleet.egress.allow, denied, fleet.egress.closed_ports, own};
 }
 
 }  // namespace
@@ -29,7 +33,7 @@ Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys 
     : fleet_(std::move(fleet)),
       self_(fleet_.relay(name)),
       keys_(std::move(keys)),
-      egress_policy_(policy_of(fleet_)) {
+      egress_policy_(policy_of(fleet_, self_)) {
   for (const config::Tap& tap : fleet_.taps) {
     pair_keys_[tap.id] = keys_.pair_key(self_.id, tap.id);
   }

@@ -1,6 +1,7 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 
 #include "io/system/clock.hpp"
@@ -79,6 +80,21 @@ TEST_F(TcpSocketTest, SoIsOneWhoseKernelDropsWhatItHadOfferedRoomFor) {
     usleep(1000);
   }
   EXPECT_TRUE(ours->is_seldom_asked());
+}
+
+TEST_F(TcpSocketTest, OneThatIgnoresAFinIsNot) {
+  establish();
+  ours->write(as_bytes("question"));
+  ASSERT_TRUE(poll_until(poller, [&] { return ours->undelivered() == 0; }));
+  EXPECT_FALSE(ours->lacks_only_the_fin());
+  sock_filter drop = BPF_STMT(BPF_RET, 0);
+  const sock_fprog deafness{1, &drop};
+  ASSERT_EQ(setsockopt(theirs.get(), SOL_SOCKET, SO_ATTACH_FILTER, &deafness, sizeof deafness), 0);
+  ours->finish();
+  for (const Instant end = now() + 1s; now() < end; usleep(10'000)) {
+    ASSERT_FALSE(ours->is_seldom_asked());
+  }
+  EXPECT_TRUE(ours->lacks_only_the_fin());
 }
 
 TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {

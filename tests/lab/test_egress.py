@@ -6,19 +6,30 @@ import pytest
 
 from lab import fleet, session, station
 from lab.plan import Options
-from lab.runtime import wait_until
+from lab.runtime import Lab, wait_until
 
 PORT = 8000
 FORBIDDEN = "(2)"  # as curl shows SOCKS5's "not allowed by ruleset"
 
 
+def open_the_labs_ranges(lab: Lab) -> None:
+    """They stand in for public ones."""
+    path = fleet.fleet_file(lab)
+    path.write_text(path.read_text().replace(
+        'allow = [', 'allow = ["198.18.0.0/15", "2001:db8::/32", '))
+    wait_until(lambda: "applied" in lab.log("relay0", station.JOB).read_text(), "the reload")
+
+
+def is_forbidden(lab: Lab, host: str) -> bool:
+    return FORBIDDEN in lab.run("client0", ["curl", "-sS", "-m", 60, "--proxy", station.PROXY,
+                                            f"http://{host}:{PORT}/"],
+                                capture_output=True, text=True).stderr
+
+
 def test_a_relay_refuses_each_address_of_its_host_from_when_it_gets_it() -> None:
     with session.running("egress", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
-        relay, path = lab.plan.relays[0], fleet.fleet_file(lab)
-        # The lab's ranges stand in for public ones.
-        path.write_text(path.read_text().replace(
-            'allow = [', 'allow = ["198.18.0.0/15", "2001:db8::/32", '))
-        wait_until(lambda: "applied" in lab.log(relay, station.JOB).read_text(), "the reload")
+        relay = lab.plan.relays[0]
+        open_the_labs_ranges(lab)
         with lab.inside(relay):
             server = socket.create_server(("::", PORT), family=socket.AF_INET6, dualstack_ipv6=True)
         lab.output(relay, ["ip", "address", "add", "198.19.250.1/32", "dev", "lo"])
@@ -26,14 +37,40 @@ def test_a_relay_refuses_each_address_of_its_host_from_when_it_gets_it() -> None
         lab.output(relay, ["ip", "route", "add", "local", "198.19.251.0/24", "dev", "lo"])
         with server:
             for host in (relay.ipv4, "198.19.250.1", "[2001:db8:fa::1]", "198.19.251.7"):
-                asked = lab.run("client0", ["curl", "-sS", "-m", 60, "--proxy", station.PROXY,
-                                            f"http://{host}:{PORT}/"],
-                                capture_output=True, text=True)
-                assert FORBIDDEN in asked.stderr, host
+                assert is_forbidden(lab, host), host
             server.setblocking(False)
             with pytest.raises(BlockingIOError):
                 server.accept()
         lab.output("client0", ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"])
+
+
+def test_no_byte_reaches_a_relays_host_through_a_nat_that_nobody_has_named() -> None:
+    with session.running("loop", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
+        relay = lab.plan.relays[0]
+        open_the_labs_ranges(lab)
+        lab.output(relay, ["nft", "-f", "-"], f"""table ip public {{
+            chain out {{ type nat hook output priority -100
+                         ip daddr 198.19.100.0/24 dnat to {relay.ipv4}; }}
+            chain back {{ type nat hook postrouting priority 100
+                          ct original ip daddr 198.19.100.2 snat to 198.19.100.2; }}
+            }}""")
+        with lab.inside(relay):
+            server = socket.create_server(("0.0.0.0", PORT))
+        with server:
+            for host in ("198.19.100.1", "198.19.100.2"):
+                assert is_forbidden(lab, host), host
+
+
+def test_a_relay_learns_its_nat64s_prefix_from_its_resolver() -> None:
+    with session.running("dns64", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
+        origin, path = lab.plan.origin, fleet.fleet_file(lab)
+        lab.output("relay0", ["ip", "route", "add", "unreachable", "3ffe::/16"])
+        lab.spawn(origin, "dns64", [
+            "dnsmasq", "--keep-in-foreground", "--conf-file=/dev/null", "--pid-file", "--no-resolv",
+            "--log-facility=-", f"--port={PORT}", "--local=/#/",
+            "--host-record=ipv4only.arpa,192.0.0.170,3ffe:64::192.0.0.170"])
+        path.write_text(path.read_text().replace(':53"', f':{PORT}"'))
+        wait_until(lambda: is_forbidden(lab, "[3ffe:64::a09:800]"), "the prefix to count")
 
 
 @pytest.mark.parametrize("rule", ["drop", "ip protocol tcp reject with tcp reset"])

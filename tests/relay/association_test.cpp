@@ -1,5 +1,6 @@
 #include "relay/egress/association.hpp"
 
+#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 #include "wire/absence.hpp"
 
@@ -41,6 +42,13 @@ struct AssociationTest : SessionTest {
 };
 
 using Texts = std::vector<std::string>;
+
+TEST_F(AssociationTest, AHostThatNeverAnswersCannotBeFlooded) {
+  for (int count = 0; count < 20'000; ++count) {
+    send("198.18.0.1", 3478, 1200);
+  }
+  KNOWN_BUG(1475, { EXPECT_LT(egress.ports.at(0).sent.size(), 10'000); });
+}
 
 TEST_F(AssociationTest, AllPeersOfAFamilyShareOneSocket) {
   send("198.18.0.1");

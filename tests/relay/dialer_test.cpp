@@ -50,6 +50,29 @@ struct DialerTest : testing::Test, Socket::Listener {
   State state = State::kDialing;
 };
 
+TEST_F(DialerTest, AConnectionThatComesBackToTheHostIsDropped) {
+  dial("198.18.0.1");
+  egress.peers.at(0).become(Socket::State::kLooped, now);
+  EXPECT_EQ(state, State::kForbidden);
+  EXPECT_TRUE(egress.peers.at(0).got_reset());
+}
+
+TEST_F(DialerTest, AFewTunnelsCannotTakeAllOfTheResolver) {
+  std::deque<SpareSockets::Claim> claims;
+  std::deque<Dialer> greedy;
+  for (size_t count = 0; count < 20'000; ++count) {
+    greedy.emplace_back(egress, policy, claims.emplace_back(spare, 2 + count / 2000), timers, *this)
+        .dial("lame.example", 443, now);
+  }
+  EXPECT_LT(egress.queries.size(), 8192);
+  dial("site.example");
+  EXPECT_EQ(egress.queries.back().name, "site.example");
+  for (const FakeEgress::Query& query : egress.queries) {
+    query.answer({"198.18.0.1"}, now);
+  }
+  EXPECT_TRUE(claims.front().may_look_up());
+}
+
 TEST_F(DialerTest, JudgesTheAddressesThatANameResolvesTo) {
   dial("rebound.example");
   egress.queries[0].answer({"127.0.0.1", "::ffff:10.0.0.1"}, now);

@@ -51,6 +51,36 @@ TEST_F(TranslatorTest, StrayBitsHideNothingInTheRelaysOwnNetwork) {
   EXPECT_TRUE(permits("3ffe:64::1"));
 }
 
+TEST_F(TranslatorTest, NorInTheNetworkOfAnAddressThatItsSettingsName) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays.at(0).egress_addresses = {address("3ffe:61::2")};
+  fleet.relays.at(0).public_addresses = {{address("3ffe:71::2")}};
+  policy = settings_of(fleet)->egress_policy();
+  EXPECT_FALSE(permits("3ffe:60:a:908:7::1"));
+  EXPECT_FALSE(permits("3ffe:74:a:908:7::1"));
+  EXPECT_TRUE(permits("3ffe:64::1"));
+}
+
+TEST_F(TranslatorTest, NorBehindTheWellKnownPrefix) {
+  policy = {{*Prefix::parse("64:ff9b::/96")}, {}, {}};
+  EXPECT_FALSE(permits("64:ff9b::10.9.8.0"));
+  EXPECT_TRUE(permits("64:ff9b::11.9.8.0"));
+}
+
+TEST_F(TranslatorTest, NorBehindAPrefixThatTheResolverHasEverNamed) {
+  Instant now{1s};
+  egress.translators.review(egress, now);
+  egress.queries.at(0).listener->handle_no_answer(now);
+  egress.translators.review(egress, now += 10s);
+  ASSERT_EQ(egress.queries.at(1).name, "ipv4only.arpa.");
+  egress.queries.at(1).answer({"192.0.0.170", "3ffe:64:c0:0:aa::"}, now);
+  egress.translators.review(egress, now += 1h);
+  egress.queries.at(2).answer({"192.0.0.170"}, now);
+  EXPECT_FALSE(permits("3ffe:64:a:908:7::1"));
+  EXPECT_FALSE(permits("3ffe:64:a:908::"));
+  EXPECT_TRUE(permits("3ffe:64:b:a08:7::")) << "only that prefix's reading counts";
+}
+
 TEST_F(TranslatorTest, StrayBitsHideNothingElsewhere) {
   KNOWN_BUG(935, { EXPECT_FALSE(permits("3ffe:64:a:908:7::1")); });
 }

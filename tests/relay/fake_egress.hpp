@@ -4,6 +4,7 @@
 #include <string>
 
 #include "relay/egress/egress.hpp"
+#include "relay/egress/translators.hpp"
 
 namespace refract::relay {
 
@@ -26,6 +27,7 @@ class FakeEgress final : public Egress {
     bool closed_cleanly = false;
     bool answers_keep_alives = false;
     bool is_seldom_asked = false;
+    bool lacks_only_the_fin = false;
 
     [[nodiscard]] bool got_reset() const { return listener == nullptr && !closed_cleanly; }
     void become(Socket::State next, Instant now) {
@@ -82,6 +84,9 @@ class FakeEgress final : public Egress {
   [[nodiscard]] std::optional<IpAddress> source_for(const IpAddress& /*address*/) const override {
     return source;
   }
+  [[nodiscard]] bool is_translated(const Prefix& prefix) const override {
+    return translators.contains(prefix);
+  }
   [[nodiscard]] bool is_behind_unnamed_nat() const override { return has_unnamed_nat; }
   [[nodiscard]] bool can_probe(const IpAddress& address) const override {
     return address.is_v4() || has_ipv6;
@@ -96,6 +101,7 @@ class FakeEgress final : public Egress {
   std::deque<Peer> peers;
   std::deque<Port> ports;
   std::deque<Query> queries;
+  Translators translators;
 
  private:
   struct FakeLookup final : Lookup {
@@ -141,6 +147,7 @@ class FakeEgress final : public Egress {
     [[nodiscard]] size_t backlog() const override { return peer.unread.size(); }
 
     [[nodiscard]] bool is_seldom_asked() const override { return peer.is_seldom_asked; }
+    [[nodiscard]] bool lacks_only_the_fin() const override { return peer.lacks_only_the_fin; }
     std::optional<Instant> ask_for_life(Instant now) override {
       return peer.answers_keep_alives ? std::optional(now) : std::nullopt;
     }

@@ -212,9 +212,11 @@ TEST_F(SessionTest, AUserWhoseDestinationIsDownStaysWhileOthersAreAnswered) {
     exchange();
     down.become(Socket::State::kUnreachable, now);
     exchange();
+    egress.peers.back().become(Socket::State::kUnreachable, now);
+    exchange();
     ASSERT_EQ(client->ending(failing), Ending::kUnreachable);
   }
-  EXPECT_EQ(egress.peers.size(), 40) << "no decoy need be asked";
+  EXPECT_EQ(egress.peers.size(), 60) << "no decoy need be asked";
   EXPECT_FALSE(client->poll_message());
 }
 
@@ -227,10 +229,13 @@ TEST_F(SessionTest, SoDoesOneWhoIsAloneAndThatCostsADecoyOneConnectionASecond) {
         probe->become(Socket::State::kOpen, now);
       }
       go_on(10ms);
+      if (probes().empty() && egress.peers.back().listener != nullptr) {
+        egress.peers.back().become(Socket::State::kUnreachable, now);
+      }
     }
     ASSERT_EQ(client->ending(id), Ending::kUnreachable);
   }
-  EXPECT_LE(egress.peers.size() - 20, (now - start) / 1s + 1);
+  EXPECT_LE(egress.peers.size() - 40, (now - start) / 1s + 1);
   EXPECT_EQ(misses(), 0);
   EXPECT_FALSE(client->poll_message());
 }
@@ -298,6 +303,21 @@ TEST_F(SessionTest, TheStationsOwnNodesAreForbidden) {
   exchange();
   EXPECT_EQ(client->ending(id), Ending::kForbidden);
   EXPECT_TRUE(egress.peers.empty());
+}
+
+TEST_F(SessionTest, WhatTheKernelHoldsForADestinationCountsAsMemory) {
+  FakeEgress::Peer& peer = connect();
+  while (peer.received.size() < 2 << 20) {
+    client->write(id, Bytes(client->writable(id)));
+    exchange();
+    peer.undelivered = peer.received.size();
+  }
+  go_on(2s);
+  const size_t with_them = context.stats.reserved();
+  peer.undelivered = 0;
+  peer.become(Socket::State::kOpen, now);
+  exchange();
+  KNOWN_BUG(1471, { EXPECT_GE(with_them, context.stats.reserved() + peer.received.size()); });
 }
 
 TEST_F(SessionTest, AClientThatDoesNotReadHoldsBoundedMemory) {
@@ -562,6 +582,8 @@ TEST_F(SessionTest, AnAbortedStreamKeepsItsPlaceAtTheClientWhileItHasOneAtTheRel
   exchange();
   probes().at(0)->become(Socket::State::kOpen, now);
   go_on(50ms);
+  egress.peers.back().become(Socket::State::kRefused, now);
+  exchange();
   EXPECT_TRUE(client->settled());
   EXPECT_EQ(context.stats.streams, 0);
 }

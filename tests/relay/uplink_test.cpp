@@ -120,6 +120,18 @@ TEST_F(UplinkTest, AServerWhoseOwnBytesHadAllArrivedGetsTheFinOfAWholeUpload) {
   EXPECT_TRUE(peer.got_fin && !peer.got_reset());
 }
 
+TEST_F(UplinkTest, AFinAloneIsStillDeliveredAfterTheError) {
+  FakeEgress::Peer& peer = connect();
+  peer.lacks_only_the_fin = true;
+  client->finish(id);
+  run_for(2min);
+  ASSERT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_NE(peer.listener, nullptr);
+  peer.lacks_only_the_fin = false;
+  run_for(2s);
+  EXPECT_EQ(peer.listener, nullptr);
+}
+
 struct BlockedUpload : UplinkTest {
   BlockedUpload() {
     peer.room = 100;
@@ -463,6 +475,22 @@ TEST_F(TwoFamilies, NorIsOneThatDoesSoForAMoment) {
   }
 }
 
+TEST_F(TwoFamilies, NorIfNoProbeMeetsItAndAnOlderDialIsAnsweredMeanwhile) {
+  client->open({"198.18.0.2", 443});
+  exchange();
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  egress.peers.at(0).become(kOpen, now);
+  exchange();
+  egress.peers.at(1).become(kUnreachable, now);
+  exchange();
+  ASSERT_EQ(std::ranges::count(egress.peers, egress.peers[1].endpoint, &FakeEgress::Peer::endpoint),
+            1)
+      << "nothing shows yet that the outage is over";
+  run_for(2s);
+  EXPECT_TRUE(was_confirmed());
+}
+
 TEST_F(TwoFamilies, ASitesOwnRefusalIsPassedOn) {
   EXPECT_EQ(dial("198.18.0.1", kClosedPort), Ending::kRefused);
   EXPECT_EQ(dial("3ffe::1", kClosedPort), Ending::kRefused);
@@ -475,7 +503,9 @@ TEST_F(UplinkTest, SoItIsIfTheDecoysAreSilent) {
   id = client->open({"198.18.0.1", 443}).value();
   exchange();
   egress.peers.back().become(Socket::State::kRefused, now);
-  run_for(10s);
+  run_for(9s);
+  egress.peers.back().become(Socket::State::kRefused, now);
+  exchange();
   EXPECT_EQ(client->ending(id), Ending::kRefused);
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }

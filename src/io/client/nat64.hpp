@@ -3,15 +3,10 @@
 #include <asio/io_context.hpp>
 #include <functional>
 
-#include "wire/address.hpp"
+#include "wire/nat64.hpp"
 #include "wire/time.hpp"
 
 namespace refract::io {
-
-// The IPv6 address that stands for `v4` behind a NAT64 with this prefix (RFC 6052).
-IpAddress embed(const Prefix& prefix, const IpAddress& v4);
-// The prefix that an IPv6 address of ipv4only.arpa shows, if it is a NAT64's (RFC 7050).
-std::optional<Prefix> nat64_prefix(const IpAddress& answer);
 
 // Reaches decoys' IPv4 addresses from a network that has only IPv6 and a translator. A bundle has
 // addresses and no names to look up, so the network's DNS64 cannot do that for us.

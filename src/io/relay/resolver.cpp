@@ -8,6 +8,7 @@
 #include "io/relay/descriptor_limit.hpp"
 #include "io/relay/dns_answer.hpp"
 #include "io/station/boot_clock.hpp"
+#include "wire/nat64.hpp"
 
 namespace refract::io {
 namespace {
@@ -258,7 +259,8 @@ void Resolver::Query::handle_addresses(const std::optional<std::vector<IpAddress
   if (--open == 0) {
     due = Instant();
   } else if (!addresses.empty()) {
-    const bool will_do = addresses.front().is_v4() && resolver.has_way_to_(addresses.front());
+    const bool will_do =
+        addresses.front().is_v4() && text != kNat64Name && resolver.has_way_to_(addresses.front());
     due = boot_now() + (will_do ? kShortWait : kLongWait);
   }
   resolver.next_due_ = std::min(resolver.next_due_, due);

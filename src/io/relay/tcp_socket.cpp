@@ -25,8 +25,12 @@ constexpr int kSecondsBeforeProbes = 10, kProbes = 17;
 
 class TcpSocket final : public relay::Socket, public TcpStream, private Poller::Watcher {
  public:
-  TcpSocket(Poller& poller, Descriptor socket, Listener& listener)
-      : TcpStream(socket.get()), poller_(poller), listener_(listener), socket_(std::move(socket)) {}
+  TcpSocket(Poller& poller, Descriptor socket, const Endpoint& to, Listener& listener)
+      : TcpStream(socket.get()),
+        poller_(poller),
+        listener_(listener),
+        socket_(std::move(socket)),
+        to_(to) {}
   ~TcpSocket() override { poller_.forget(fd()); }
 
   bool watch() {
@@ -57,8 +61,14 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
     // One that drops our bytes for lack of room answers each repeat, given a moment.
     const bool answers_repeats =
         info.tcpi_last_ack_recv <= info.tcpi_last_data_sent || info.tcpi_last_data_sent * 1ms < 2s;
+    // A repeat of a bare FIN does not count as data sent.
     return info.tcpi_backoff > 0 &&
-           (info.tcpi_unacked == 0 ? info.tcpi_probes < 2 : answers_repeats);
+           (info.tcpi_unacked == 0 ? info.tcpi_probes < 2
+                                   : answers_repeats && !lacks_only_the_fin());
+  }
+
+  [[nodiscard]] bool lacks_only_the_fin() const override {
+    return undelivered() == 0 && os::unacknowledged(fd(), 1) > 0;
   }
 
  private:
@@ -69,11 +79,25 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
     return info;
   }
 
+  // A NAT that turns a connection back gives it its own address as the source, or leaves ours.
+  [[nodiscard]] bool has_looped() const {
+    SocketAddress address;
+    socklen_t size = sizeof address;
+    getsockname(fd(), &address.any, &size);
+    const Endpoint own = address.endpoint();
+    const auto arrived_from = [&](const IpAddress& source) {
+      return os::insight({own.address, to_.port}, {source, own.port}).unread.has_value();
+    };
+    // With equal ports this socket would find itself.
+    return own.address != to_.address &&
+           (arrived_from(own.address) || (own.port != to_.port && arrived_from(to_.address)));
+  }
+
   void handle_events(int /*fd*/, uint32_t events, Instant now) override {
     const int error = note_events(events);
     if (state_ == State::kConnecting) {
       const bool connected = error == 0 || error == ECONNRESET || error == EPIPE;
-      state_ = connected               ? State::kOpen
+      state_ = connected               ? (has_looped() ? State::kLooped : State::kOpen)
                : error == ECONNREFUSED ? State::kRefused
                                        : State::kUnreachable;
     }
@@ -83,6 +107,7 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   Poller& poller_;
   Listener& listener_;
   Descriptor socket_;
+  Endpoint to_;
   State state_ = State::kConnecting;
   // Received, as of the last ask_for_life().
   uint32_t segments_ = 0;
@@ -140,7 +165,7 @@ TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAdd
         })) {
       ++full;
     } else if (error == 0) {
-      auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), listener);
+      auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), to, listener);
       return {socket->watch() ? std::move(socket) : nullptr};
     } else if (error != EADDRNOTAVAIL) {
       // Only an address that the host has lost leaves hope for the next.

@@ -11,6 +11,7 @@ void Association::send(const tunnel::Destination& to, ByteView payload, Instant 
 void Association::look_up(const std::string& name) {
   Question& question = questions_.try_emplace(name, *this, name).first->second;
   question.lookup = egress_.resolve(name, question);
+  claim_.set_lookups(questions_.size());
 }
 
 void Association::Question::handle_addresses(std::span<const IpAddress> found, Instant now) {
@@ -23,6 +24,7 @@ void Association::Question::handle_addresses(std::span<const IpAddress> found, I
 
 void Association::Question::finish(std::optional<std::span<const IpAddress>> found, Instant now) {
   const auto self = association.questions_.extract(name);
+  association.claim_.set_lookups(association.questions_.size());
   association.has_failed_lookup_ |= !found;
   association.peers_.handle_lookup(name, found, now);
 }

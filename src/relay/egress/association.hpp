@@ -60,6 +60,7 @@ class Association final : private tunnel::PeerTable::Network {
     std::unique_ptr<Lookup> lookup;
   };
 
+  [[nodiscard]] bool may_look_up() const override { return claim_.may_look_up(); }
   void look_up(const std::string& name) override;
   bool send_from(size_t socket, const Endpoint& to, ByteView payload) override;
   void close_socket(size_t socket) override;

@@ -35,6 +35,11 @@ void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
 
 void Dialer::look_up(Instant now) {
   asked_at_ = now;
+  if (!claim_.may_look_up()) {
+    finish(State::kOwnFailure);
+    return;
+  }
+  claim_.set_lookups(1);
   lookup_ = egress_.resolve(host_, *this);
   wake_at(now + kLookupTimeout);
 }
@@ -50,7 +55,8 @@ bool Dialer::ask_again(Instant now) {
 
 // The policy is asked again, since it may have changed.
 void Dialer::connect_again(Instant now) {
-  if (std::exchange(may_connect_again_, false)) {
+  if ((state_ == State::kRefused || state_ == State::kUnreachable) &&
+      now < tried_at_ + kLastAttemptTimeout / 2 && std::exchange(may_connect_again_, false)) {
     state_ = State::kDialing;
     failure_.reset();
     choose(std::vector(chosen_.rbegin(), chosen_.rend()), now);
@@ -73,9 +79,12 @@ Dialer::State Dialer::advance(Instant now) {
           attempts_,
           [](const Attempt& each) { return each.socket->state() != Socket::State::kConnecting; });
       open != attempts_.end()) {
-    socket_ = std::move(open->socket);
+    if (open->socket->state() == Socket::State::kOpen) {
+      socket_ = std::move(open->socket);
+    }
     way_ = open->way;
-    finish(State::kOpen);
+    tried_at_ = open->started;
+    finish(socket_ ? State::kOpen : State::kForbidden);
   } else if (failed > 0) {
     try_next(now);
   }
@@ -84,6 +93,7 @@ Dialer::State Dialer::advance(Instant now) {
 
 void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now) {
   resolved_at_ = now;
+  claim_.set_lookups(0);
   choose(addresses, now);
   lookup_.reset();
   listener_.handle_socket(now);
@@ -148,8 +158,9 @@ void Dialer::try_next(Instant now) {
       if (!attempts_.empty() && !claim_.may_grow()) {
         attempts_.erase(attempts_.begin());
       }
-      attempts_.push_back({std::move(socket), way_to(untried_.back())});
+      attempts_.push_back({std::move(socket), way_to(untried_.back()), now});
       last_started_ = now;
+      tried_at_ = std::min(tried_at_, now);
       started = true;
     } else if (egress_.can_probe(untried_.back()) && egress_.source_for(untried_.back())) {
       lacked_port_ = true;
@@ -171,6 +182,7 @@ void Dialer::finish(State state) {
   untried_.clear();
   attempts_.clear();
   claim_.set_sockets(0);
+  claim_.set_lookups(0);
   wake_at(kNever);
 }
 

@@ -40,7 +40,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   State advance(Instant now);
   // Resumes a dial whose first lookup had no answer. False for any other.
   bool ask_again(Instant now);
-  // Tries a failed dial's addresses once more, the first time that it is called.
+  // Resumes, once, a dial that was turned back before it could time out.
   void connect_again(Instant now);
   // In kOpen.
   std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
@@ -49,6 +49,8 @@ class Dialer final : private Lookup::Listener, private Timed {
   // An attempt could not start, though it had a route and a descriptor.
   [[nodiscard]] bool lacked_port() const { return lacked_port_; }
   [[nodiscard]] Instant began() const { return began_; }
+  // When its socket's attempt began, or else its first, or else the dial.
+  [[nodiscard]] Instant tried_at() const { return tried_at_ == kNever ? began_ : tried_at_; }
   // The family of its socket, or else IPv4 unless all its addresses are of IPv6.
   [[nodiscard]] Way way() const { return way_; }
   [[nodiscard]] bool was_refused_in(Way way) const {
@@ -70,6 +72,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   struct Attempt {
     std::unique_ptr<Socket> socket;
     Way way;
+    Instant started;
   };
 
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
@@ -103,6 +106,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   std::vector<IpAddress> chosen_;
   std::vector<IpAddress> untried_;
   std::vector<Attempt> attempts_;
+  Instant tried_at_ = kNever;
   Instant last_started_;
   Instant give_up_at_;
   // What to report if no attempt succeeds: the first address's fate, or any refusal.

@@ -18,7 +18,8 @@ namespace refract::relay {
 // A TCP connection to a destination.
 class Socket : public virtual tunnel::Connection {
  public:
-  enum class State : uint8_t { kConnecting, kOpen, kRefused, kUnreachable };
+  // kLooped: a NAT has led it back to the relay's own host.
+  enum class State : uint8_t { kConnecting, kOpen, kRefused, kUnreachable, kLooped };
 
   class Listener {
    public:
@@ -36,6 +37,8 @@ class Socket : public virtual tunnel::Connection {
   virtual std::optional<Instant> ask_for_life(Instant /*now*/) { return std::nullopt; }
   // Its window is shut, so TCP asks it only every minute or two, and it has not failed twice.
   [[nodiscard]] virtual bool is_seldom_asked() const { return false; }
+  // It has acknowledged all but our FIN.
+  [[nodiscard]] virtual bool lacks_only_the_fin() const { return false; }
 };
 
 // A UDP socket with a port of its own.
@@ -81,6 +84,8 @@ class Egress {
   [[nodiscard]] virtual std::optional<IpAddress> source_for(const IpAddress& /*address*/) const {
     return std::nullopt;
   }
+  // Whether a NAT64 is known to have this prefix. Its further bits do not matter.
+  [[nodiscard]] virtual bool is_translated(const Prefix& /*prefix*/) const { return false; }
   // Whether the host has a further address that is_own() cannot know.
   [[nodiscard]] virtual bool is_behind_unnamed_nat() const { return false; }
   // Whether a connection to the address would test the way out. None does in a simulated world.

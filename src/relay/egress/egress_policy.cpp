@@ -45,12 +45,16 @@ bool needs_nat(const IpAddress& address) {
 }
 
 EgressPolicy::EgressPolicy(const std::vector<Prefix>& allowed, const std::vector<Prefix>& denied,
-                           std::vector<uint16_t> closed_ports) {
+                           std::vector<uint16_t> closed_ports, std::vector<Prefix> own) {
+  std::erase_if(own, [](const Prefix& prefix) { return prefix.address.is_v4(); });
+  for (Prefix& prefix : own) {
+    prefix.bits = kCarrierBits;
+  }
   std::vector<Prefix> singles = allowed;
   std::erase_if(singles, [](const Prefix& prefix) { return prefix != Prefix{prefix.address}; });
   std::ranges::sort(closed_ports);
   lists_ = std::make_shared<Lists>(PrefixSet(allowed), PrefixSet(singles), PrefixSet(denied),
-                                   std::move(closed_ports));
+                                   PrefixSet(own), std::move(closed_ports));
 }
 
 bool EgressPolicy::permits_port(uint16_t port) const {
@@ -68,7 +72,7 @@ bool EgressPolicy::permits(const Endpoint& destination) const {
 }
 
 // Judging irregular readings everywhere would close much of the IPv6 internet. They count where a
-// translator to this network's private hosts would be.
+// translator is known, or where one to this network's private hosts would be.
 bool EgressPolicy::permits(const IpAddress& address, const Egress& egress) const {
   const auto passes = [&](const IpAddress& each) {
     return is_open(each) && (permits_own(each) || !egress.is_own(each));
@@ -80,9 +84,13 @@ bool EgressPolicy::permits(const IpAddress& address, const Egress& egress) const
   if (readings.empty() || lists_->singled_out.contains(address)) {
     return true;
   }
-  const bool is_near = is_in_own_network(address, egress);
+  static const auto kWellKnown = prefixes({"64:ff9b::/96"});
+  const bool is_near = kWellKnown.contains(address) || lists_->own_networks.contains(address) ||
+                       is_in_own_network(address, egress);
   return std::ranges::all_of(readings, [&](const EmbeddedIpv4& reading) {
-    return (reading.is_irregular && !is_near) || passes(reading.address);
+    const bool counts =
+        !reading.is_irregular || is_near || egress.is_translated({address, reading.prefix_bits});
+    return !counts || passes(reading.address);
   });
 }
 

@@ -17,9 +17,10 @@ class Egress;
 // must also pass as each IPv4 address that it may stand for. Copies share their lists.
 class EgressPolicy {
  public:
-  // `allowed` opens parts of the special-purpose ranges. Nothing opens `denied`.
+  // `allowed` opens parts of the special-purpose ranges. Nothing opens `denied`. `own` has the
+  // addresses that the relay's settings give it.
   EgressPolicy(const std::vector<Prefix>& allowed, const std::vector<Prefix>& denied,
-               std::vector<uint16_t> closed_ports);
+               std::vector<uint16_t> closed_ports, std::vector<Prefix> own = {});
 
   [[nodiscard]] bool permits_port(uint16_t port) const;
   // By the lists alone.
@@ -35,6 +36,7 @@ class EgressPolicy {
     // Those that `allowed` names one by one.
     PrefixSet singled_out;
     PrefixSet denied;
+    PrefixSet own_networks;
     // Sorted.
     std::vector<uint16_t> closed_ports;
   };

@@ -8,7 +8,8 @@ constexpr size_t kReservedByte = 8;
 constexpr Prefix k6to4{{{0x20, 0x02}}, 16};
 constexpr Prefix kTeredo{{{0x20, 0x01}}, 32};
 
-EmbeddedIpv4 after_prefix(const ByteArray<16>& bytes, size_t at) {
+EmbeddedIpv4 after_prefix(const ByteArray<16>& bytes, uint8_t bits) {
+  size_t at = bits / 8;
   ByteArray<4> v4;
   for (uint8_t& byte : v4) {
     at += at == kReservedByte ? 1 : 0;
@@ -16,7 +17,8 @@ EmbeddedIpv4 after_prefix(const ByteArray<16>& bytes, size_t at) {
   }
   const bool has_suffix = std::ranges::any_of(ByteView(bytes).subspan(at), std::identity());
   const bool is_unlikely_host = v4.front() >= 240 || v4.back() == 0;
-  return {IpAddress::from_bytes(v4), is_unlikely_host || has_suffix || bytes[kReservedByte] != 0};
+  return {IpAddress::from_bytes(v4), is_unlikely_host || has_suffix || bytes[kReservedByte] != 0,
+          bits};
 }
 
 // No router passes a packet on to 0.0.0.0/8, and these forms carry no multicast.
@@ -33,8 +35,8 @@ std::vector<EmbeddedIpv4> embedded_ipv4(const IpAddress& address) {
   }
   const ByteView bytes = address.bytes;
   std::vector<EmbeddedIpv4> readings;
-  for (const size_t bits : {96, 64, 56, 48, 40, 32}) {
-    readings.push_back(after_prefix(address.bytes, bits / 8));
+  for (const uint8_t bits : {96, 64, 56, 48, 40, 32}) {
+    readings.push_back(after_prefix(address.bytes, bits));
   }
   if (k6to4.contains(address)) {
     readings.push_back({IpAddress::from_bytes(bytes.subspan(2, 4))});

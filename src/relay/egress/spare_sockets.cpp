@@ -1,26 +1,48 @@
 #include "relay/egress/spare_sockets.hpp"
 
 namespace refract::relay {
+namespace {
 
-bool SpareSockets::Claim::may_grow() const {
-  const auto found = pool_.held_by_.find(tunnel_);
-  const size_t of_tunnel = found == pool_.held_by_.end() ? 0 : found->second;
-  return of_tunnel < kMostOfATunnel && pool_.held_ + of_tunnel < pool_.limit_;
+// Half of what the resolver is sure to take. The rest is for tunnels that have few.
+constexpr size_t kManyLookups = 4096;
+constexpr size_t kFewLookups = 32;
+
+}  // namespace
+
+size_t SpareSockets::Tally::of(uint64_t tunnel) const {
+  const auto found = by_tunnel.find(tunnel);
+  return found == by_tunnel.end() ? 0 : found->second;
 }
 
-void SpareSockets::Claim::set_sockets(size_t count) {
-  const size_t spare = std::max<size_t>(count, 1) - 1;
+void SpareSockets::Tally::set(uint64_t tunnel, size_t& part, size_t count) {
   // It wraps around for fewer.
-  const size_t more = spare - std::exchange(held_, spare);
+  const size_t more = count - std::exchange(part, count);
   if (more == 0) {
     return;
   }
-  pool_.held_ += more;
-  size_t& of_tunnel = pool_.held_by_[tunnel_];
+  total += more;
+  size_t& of_tunnel = by_tunnel[tunnel];
   of_tunnel += more;
   if (of_tunnel == 0) {
-    pool_.held_by_.erase(tunnel_);
+    by_tunnel.erase(tunnel);
   }
+}
+
+bool SpareSockets::Claim::may_grow() const {
+  const size_t of_tunnel = pool_.sockets_.of(tunnel_);
+  return of_tunnel < kMostOfATunnel && pool_.held() + of_tunnel < pool_.limit_;
+}
+
+void SpareSockets::Claim::set_sockets(size_t count) {
+  pool_.sockets_.set(tunnel_, held_, std::max<size_t>(count, 1) - 1);
+}
+
+bool SpareSockets::Claim::may_look_up() const {
+  return pool_.lookups_.total < kManyLookups || pool_.lookups_.of(tunnel_) < kFewLookups;
+}
+
+void SpareSockets::Claim::set_lookups(size_t count) {
+  pool_.lookups_.set(tunnel_, lookups_, count);
 }
 
 }  // namespace refract::relay

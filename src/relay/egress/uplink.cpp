@@ -66,16 +66,16 @@ Uplink::Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, 
   }
 }
 
-void Uplink::note_connection(Way way, Instant now) {
-  connections_.note_answer(now);
-  family(way).check.note_answer(now);
+void Uplink::note_connection(Way way, Instant asked_at, Instant now) {
+  connections_.note_answer(asked_at, now);
+  family(way).check.note_answer(asked_at, now);
 }
 
 State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   const State state = dialer.advance(now);
   names_.note_answer(dialer.resolved_at());
   if (state == State::kOpen) {
-    note_connection(dialer.way(), now);
+    note_connection(dialer.way(), dialer.tried_at(), now);
     family(dialer.way()).check.note_bytes(now);
     return state;
   }
@@ -112,7 +112,10 @@ Uplink::Verdict Uplink::judge_dial(Check& check, const Dialer& dialer, Instant n
       check.rejected_at() < now - kAnswerLife) {
     check.note_answer(now);
   }
-  return check.judge(std::max({dialer.began(), dialer.unanswered_at(), now - kAnswerLife}), now);
+  const Instant since = std::max({dialer.began(), dialer.unanswered_at(), now - kAnswerLife});
+  return dialer.state() == State::kDialing || dialer.lacks_addresses()
+             ? check.judge(since, now)
+             : check.judge_strictly(std::max(since, dialer.tried_at()), now);
 }
 
 State Uplink::judge_family(Dialer& dialer, Instant tunnel_began, Instant now) {
@@ -120,11 +123,8 @@ State Uplink::judge_family(Dialer& dialer, Instant tunnel_began, Instant now) {
   const Verdict verdict = judge_dial(check, dialer, now);
   const bool goes_on = dialer.state() == State::kDialing;
   if (verdict == Verdict::kWorks) {
-    // What turned a probe back, and is over by now, may have done the same to the dial.
-    if (!goes_on && now < dialer.began() + kAnswerLife &&
-        std::max(check.rejected_at(), connections_.rejected_at()) >= dialer.began() - kRound) {
-      dialer.connect_again(now);
-    }
+    // The dial may have failed in an outage that is over by now.
+    dialer.connect_again(now);
     return dialer.state();
   }
   if (verdict == Verdict::kUnknown || (goes_on && dialer.has_both_families())) {
@@ -289,7 +289,8 @@ Uplink::Check::Check(Of subject, Way way, const std::shared_ptr<const Settings>&
                      Egress& egress, Timers& timers)
     : Timed(timers), subject_(subject), way_(way), settings_(settings), egress_(egress) {}
 
-void Uplink::Check::note_answer(Instant now) {
+void Uplink::Check::note_answer(Instant asked_at, Instant now) {
+  asked_at_ = std::max(asked_at_, asked_at);
   if (now > answered_at_ && now >= round_began_) {
     answered_at_ = now;
     dead_since_ = kNever;
@@ -298,15 +299,15 @@ void Uplink::Check::note_answer(Instant now) {
   }
 }
 
-Uplink::Verdict Uplink::Check::judge(Instant since, Instant now) {
+Uplink::Verdict Uplink::Check::judge(bool has_worked, Instant now) {
   if (is_dead()) {
     return Verdict::kDead;
   }
-  is_trial_ = is_trial_ && answered_at_ >= since;
-  if (answered_at_ < since && !is_in_round_ && round_began_ <= now - kLeastGap) {
+  is_trial_ = is_trial_ && has_worked;
+  if (!has_worked && !is_in_round_ && round_began_ <= now - kLeastGap) {
     start_round(now);
   }
-  return answered_at_ >= since || has_nobody_to_ask_ ? Verdict::kWorks : Verdict::kUnknown;
+  return has_worked || has_nobody_to_ask_ ? Verdict::kWorks : Verdict::kUnknown;
 }
 
 void Uplink::Check::try_once(Instant since, Instant now) {
@@ -389,7 +390,7 @@ void Uplink::Check::handle_socket(Instant now) {
       continue;
     }
     if (socket->state() == Socket::State::kOpen) {
-      on_connection(way, now);
+      on_connection(way, round_began_, now);
       return;
     }
     socket.reset();

@@ -96,12 +96,16 @@ class Uplink {
     Check(Of subject, Way way, const std::shared_ptr<const Settings>& settings, Egress& egress,
           Timers& timers);
 
-    void note_answer(Instant now);
+    // To what was first sent at `asked_at`.
+    void note_answer(Instant asked_at, Instant now);
+    void note_answer(Instant now) { note_answer(now, now); }
     void note_bytes(Instant at) { bytes_at_ = std::max(bytes_at_, at); }
     // Exchanges findings with the other shards.
     void review(Instant now);
     // Whether it has worked since then. It starts a round if that is unknown.
-    Verdict judge(Instant since, Instant now);
+    Verdict judge(Instant since, Instant now) { return judge(answered_at_ >= since, now); }
+    // The same, but an answer that was on its way by then does not count.
+    Verdict judge_strictly(Instant since, Instant now) { return judge(asked_at_ >= since, now); }
     // Starts a round, unless one has begun since then. Its silence alone is no verdict.
     void try_once(Instant since, Instant now);
     void note_silence_of(size_t destination);
@@ -123,13 +127,14 @@ class Uplink {
     [[nodiscard]] bool has_carried() const { return bytes_at_ != Instant::min(); }
 
     // Hears in which family a decoy has accepted a connection.
-    std::function<void(Way, Instant)> on_connection;
+    std::function<void(Way, Instant asked_at, Instant now)> on_connection;
 
    private:
     void handle_timer(Instant now) override;
     void handle_socket(Instant now) override;
     void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
     void handle_no_answer(Instant /*now*/) override {}
+    Verdict judge(bool has_worked, Instant now);
     void start_round(Instant now);
     void end_round();
     [[nodiscard]] bool is_tested_by(const IpAddress& address) const;
@@ -138,6 +143,7 @@ class Uplink {
     Way way_;
     const std::shared_ptr<const Settings>& settings_;
     Egress& egress_;
+    Instant asked_at_ = Instant::min();
     Instant answered_at_ = Instant::min();
     // When an open stream's destination was last heard, on any shard.
     Instant bytes_at_ = Instant::min();
@@ -164,7 +170,7 @@ class Uplink {
   };
 
   Family& family(Way way) { return way == Way::kIpv4 ? ipv4_ : ipv6_; }
-  void note_connection(Way way, Instant now);
+  void note_connection(Way way, Instant asked_at, Instant now);
   static Verdict judge_dial(Check& check, const Dialer& dialer, Instant now);
   Dialer::State judge_family(Dialer& dialer, Instant tunnel_began, Instant now);
   void review_dependants(Family& family, Instant now);

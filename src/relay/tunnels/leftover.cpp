@@ -37,7 +37,7 @@ std::optional<Instant> Leftover::deliver(Socket& socket, Instant now) {
   if (const size_t left = size() + socket.undelivered(); std::exchange(left_, left) > left) {
     give_up_at_ = now + tunnel::StreamEnd::kLongPatience;
   }
-  if (socket.broken() || left_ == 0 || now >= give_up_at_) {
+  if (socket.broken() || (left_ == 0 && !socket.lacks_only_the_fin()) || now >= give_up_at_) {
     return std::nullopt;
   }
   if (!socket.readable() || discarded_ >= kMostDiscarded) {
