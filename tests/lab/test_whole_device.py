@@ -162,10 +162,13 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
         f"{site.ipv4} www.bank.example\n127.0.0.1 localhost inner.bank.example\n")
     (folder / "rules").write_text("# Mine\nbank.example\n")
     earlier = connect(lab, host, site.ipv4, site)
-    # The site has a private address too.
+    # On a cable of its own: the host's uplink loses packets, and no TCP repeats a lost reset.
     printer = "192.168.7.7"
-    lab.output(host, ["nft", "table ip home { chain out { type nat hook output priority -100; "
-                      f"oifname eth0 ip daddr {printer} dnat to {site.ipv4}; }}; }}"])
+    lab.output(host, ["sh", "-ec", f"""
+        ip link add lan up type veth peer lan netns {lab.namespace(abroad)}
+        ip route add {printer} dev lan src {host.ipv4}"""])
+    lab.output(abroad, ["sh", "-ec", f"ip link set lan up; ip address add {printer} dev lan; "
+                                     f"ip route add {host.ipv4} dev lan"])
     start(lab, host, folder, "ruled", "--direct-file", folder / "rules", "--direct", printer,
           "--direct", f"{site.ipv4}/32", "--listen", "127.0.0.1:1080")
     with earlier[0], earlier[1]:
@@ -173,7 +176,7 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
         assert read(earlier[0]) == (b"", "error")
         assert not select.select([earlier[1]], [], [], 0)[0]
 
-    exchange_datagrams(lab, host, printer, host, site)
+    exchange_datagrams(lab, host, printer, host, abroad)
     for name in ("www.bank.example", site.ipv4):
         with closing(Proxied(lab, host, 1081)) as program, closing(Plain(lab, site)) as peer, \
                 closing(Proxied(lab, host)) as page:
@@ -197,7 +200,7 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
             return pool.submit(story.leave, leaver), pool.submit(story.stay, stayer)
 
         plays = [(play(story, abroad, abroad, origin.ipv4), play(story, relay, host, origin.ipv4),
-                  play(story, host, host, printer, site)) for story in stories]
+                  play(story, host, host, printer, abroad)) for story in stories]
     lab.stop(host, "ruled")
     for story, ways in zip(stories, plays):
         plain, tunnelled, direct = ([part.result() for part in way] for way in ways)
