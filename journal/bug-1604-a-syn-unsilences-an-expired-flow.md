@@ -9,7 +9,7 @@
 **Fix.** After a SYN the entry is only *half-open*. What answers that SYN passes as before, but a segment that is surely the old client's still goes to a relay. That resets it, as a decoy with a half-open connection would.
 The ports have a new connection once a segment crosses that acknowledges something and is of neither old socket. A SYN alone still counts in two cases:
 
-- Its number is within 320 KiB of the old client's, and no timestamp can tell the two apart. A real connection would else be reset.
+- Its number is within 320 KiB of the old client's, or among those of its last 16 MiB, and no timestamp can tell the two apart. A real connection would else be reset.
 - The client had sent its FIN, and the entry lives. The owner may then answer from a TIME-WAIT that the SYN would have ended.
 
 **An option that lost:** never to give the old client up. A censor can finish the handshake. The decoy's new socket then answers the old segment with an ACK or not at all, and a relay's reset would name the user ([bug 1760](bug-1760-a-replayed-handshake.md)).

@@ -80,6 +80,21 @@ def test_a_seed_does_not_fail_as_it_once_did(seed, flags, failure):
     assert [kind for kind in counts if failure in kind] == []
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="bugs 13, 1422 and 1428, while their seeds meet them")
+@pytest.mark.parametrize(("seed", "flags", "failure"), [
+    (498487000023, (), "held-watch"),
+    (959110000445, (), "held-watch"),
+    (959110000616, ("--lone",), "bug 1422"),
+    (498487000293, CLOCKS, "after a successor's abort"),
+])
+def test_a_seed_does_not_show_its_open_bug(seed, flags, failure):
+    counts = simulate("--seed", seed, *flags)
+    if not counts.get("handoffs"):
+        pytest.fail("the run had no handoffs")
+    assert [kind for kind in counts if failure in kind] == []
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 540, which only some runs show")
 def test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off():
     found = section(campaign("none", "--outage", "long-cut-tap", busy=36, runs=4), "violation")

@@ -205,6 +205,14 @@ TEST_P(OldSocket, AClientIsResetThatTriesAgainFromTheStartOfALongFlight) {
   expect_client_reset(flow.up(600, Bytes(10)));
 }
 
+TEST_P(OldSocket, AConnectionThatHasWrappedIntoThatFlightPassesByItsSyn) {
+  flow.has_timestamps = false;
+  sleep_after(flow.up(kUpload, {}), kSequenceWrap);
+  flow.id.client_isn += 100;
+  EXPECT_TRUE(passes(Side::kClient, flow.syn()));
+  EXPECT_TRUE(passes(Side::kClient, flow.up(0, Bytes(10))));
+}
+
 TEST_P(OldSocket, AForgedSynLetsNoOldClientDrawTheDecoysReset) {
   for (const Duration asleep : {1s, 285s, 470s}) {
     for (const bool has_timestamps : {true, false}) {

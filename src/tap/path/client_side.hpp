@@ -24,13 +24,16 @@ inline bool follows(const backplane::ClientProgress& client, const Layout& layou
   return client.known != 0 && is_near(layout.seq, client.seq_end) && ack_follows(client, layout);
 }
 
+inline bool may_be_in_flight(const Entry& entry, uint32_t seq) {
+  constexpr uint32_t kLongestFlight = 16 << 20;
+  const uint32_t end = entry.client.seq_end;
+  return end - seq < std::min(end - entry.flow.client_isn, kLongestFlight);
+}
+
 // Whether the segment tries again from the start of a long flight that this tap has seen.
 inline bool repeats_flight(const Entry& entry, const Layout& layout) {
-  constexpr uint32_t kLongestFlight = 16 << 20;
-  const backplane::ClientProgress& client = entry.client;
-  return client.known != 0 && layout.has(Layout::kAck) && is_near(layout.ack, client.ack) &&
-         client.seq_end - layout.seq <
-             std::min(client.seq_end - entry.flow.client_isn, kLongestFlight);
+  return entry.client.known != 0 && layout.has(Layout::kAck) &&
+         is_near(layout.ack, entry.client.ack) && may_be_in_flight(entry, layout.seq);
 }
 
 // Whether this tap has not seen what the client sent before the segment: it has seen nothing, or
@@ -219,7 +222,10 @@ inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
 inline bool starts_like_old_client(const Entry& entry, const Layout& syn, Instant now) {
   constexpr Duration kEchoesDiffer = 20s;
   const backplane::ClientProgress& client = entry.client;
-  return (is_near(syn.seq, client.seq_end) || is_near(syn.seq + UINT16_MAX, client.seq_end)) &&
+  const auto fits = [&](uint32_t seq) {
+    return is_near(seq, client.seq_end) || may_be_in_flight(entry, seq);
+  };
+  return (fits(syn.seq + 1) || fits(syn.seq + UINT16_MAX)) &&
          (client.timestamp == 0 ||
           backplane::Stamp::of(now).since(entry.will.history.heard) < kEchoesDiffer);
 }
