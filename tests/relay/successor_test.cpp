@@ -69,22 +69,38 @@ TEST_F(LostBeforeSuccession, NothingPassesBeyondBytesThatTheClientLacks) {
   EXPECT_TRUE(answers_if_client_has(0).empty());
 }
 
-TEST_F(VoiceTest, ASuccessorLeavesNoGapBehindAGateThatWasAway) {
+struct UnheardGate : VoiceTest {
+  void expect_no_gap(Rig& heir, Duration silence) {
+    inherit_after(3, heir, silence);
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
+    heir.wait(30ms);
+    heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kSyn, {}));
+    heir.wait(Conversation::kDecoyTrip);
+    const auto sent = heir.take(Kind::kEmit);
+    ASSERT_FALSE(sent.empty());
+    for (const Rig::Sent& each : sent) {
+      EXPECT_NE(each.header.number, backplane::emit_number(talk.flow, 2));
+    }
+  }
+};
+
+TEST_F(UnheardGate, ASuccessorLeavesNoGapBehindAGateThatWasAway) {
   Rig heir(small_fleet(), 2);
   rig.wait(20ms);
   heir.silent = {Conversation::kGate};
   heir.wait(2500ms);
   heir.silent = {};
-  inherit_after(3, heir, 2600ms);
-  talk.acknowledge(heir, Kind::kOwnReply, 2);
-  heir.wait(30ms);
-  heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kSyn, {}));
-  heir.wait(Conversation::kDecoyTrip);
-  const auto sent = heir.take(Kind::kEmit);
-  ASSERT_FALSE(sent.empty());
-  for (const Rig::Sent& each : sent) {
-    EXPECT_NE(each.header.number, backplane::emit_number(talk.flow, 2));
-  }
+  expect_no_gap(heir, 2600ms);
+}
+
+TEST_F(UnheardGate, NorDoesOneThatFirstHeardTheGateAfterTheHandoff) {
+  config::Fleet fleet = small_fleet();
+  std::erase_if(fleet.taps, [](const config::Tap& tap) { return tap.id == Conversation::kGate; });
+  Rig heir(fleet, 2);
+  rig.wait(20ms);
+  heir.wait(rig.now + 100ms - heir.now);
+  heir.reload(small_fleet());
+  expect_no_gap(heir, 500ms);
 }
 
 TEST_F(VoiceTest, ASuccessorAsksAboutTheGatesLinkThoughItIsNotItsTurn) {

@@ -16,6 +16,8 @@ void tell_flows(const Tap& gate, GateNews news, FlowTable& flows, Instant now) {
 void CatchUp::handle_pong(Tap& tap, FlowTable& flows, Instant now) {
   if (std::exchange(boot_, tap.channel.boot) != tap.channel.boot) {
     behind_ = true;
+    // Its link may have failed at any time before we first heard it.
+    tap.unlinked_until = now;
     tell_flows(tap, GateNews::kGone, flows, now);
   }
   if (std::exchange(had_link_, tap.has_link) && !tap.has_link) {
