@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.sim import TIMING_FAULTS, section, simulate
+from bench.sim import CORE_FAULTS, TIMING_FAULTS, section, simulate
 
 CLOCKS = ("--faults", TIMING_FAULTS, "--drift", 0.0002)
 SKIPPED = "headers: refracted flows that skipped IP IDs"
@@ -72,6 +72,7 @@ def test_no_handoff_leaves_a_gap_on_a_lossy_backplane():
     (6000373, CLOCKS, "answers no segment"),
     (6000419, CLOCKS, "the decoy was heard"),
     (6000515, CLOCKS, "sooner than"),
+    (959110000348, CLOCKS, "left a gap"),
 ])
 def test_a_seed_does_not_fail_as_it_once_did(seed, flags, failure):
     """Any change of timing moves a seed off its fault, so other tests stage each of these."""
@@ -81,12 +82,14 @@ def test_a_seed_does_not_fail_as_it_once_did(seed, flags, failure):
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="bugs 13, 1422 and 1428, while their seeds meet them")
+                   reason="bugs 13, 540, 1422, 1428 and 1763, while their seeds meet them")
 @pytest.mark.parametrize(("seed", "flags", "failure"), [
     (498487000023, (), "held-watch"),
     (959110000445, (), "held-watch"),
     (959110000616, ("--lone",), "bug 1422"),
     (498487000293, CLOCKS, "after a successor's abort"),
+    (959110000692, ("--faults", CORE_FAULTS), "died without cause"),
+    (959110000007, ("--faults", TIMING_FAULTS, "--recover"), "drew no reset"),
 ])
 def test_a_seed_does_not_show_its_open_bug(seed, flags, failure):
     counts = simulate("--seed", seed, *flags)

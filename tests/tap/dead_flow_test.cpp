@@ -24,6 +24,15 @@ TEST_F(DeadFlow, TheFirstSegmentThatATapSeesIsAnswered) {
   EXPECT_TRUE(is_answered_at(3));
 }
 
+// With no gate there can be no successor, and the client's next try may be many seconds off.
+TEST_F(DeadFlow, ATryIsAnsweredSoonAfterTheOwnerHasFollowedItsGate) {
+  silent = {2};
+  run(7s);
+  silent = {kFirstRelay, 2};
+  run(3s);
+  KNOWN_BUG(1763, { EXPECT_TRUE(is_answered_at(3)); });
+}
+
 TEST_F(DeadFlow, AWipedTapLearnsSinceWhenTheOwnerHasBeenGone) {
   relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, MockRelay::kBoot + 1);
   run(kOrphanLife + 1s);
