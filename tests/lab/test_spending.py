@@ -1,8 +1,7 @@
 """The client's count of its bytes, against the kernel's."""
 
 import re
-
-import pytest
+import signal
 
 from lab import fleet, session, station
 from lab.plan import Options
@@ -23,9 +22,6 @@ COUNT_LATE_DATA = """table inet late {
 """
 
 
-# QEMU passes on no more of the kernel's counts than Windows has.
-@pytest.mark.xfail(fleet.CLIENT.name.startswith("under-"), strict=False, raises=AssertionError,
-                   reason="bug 1024: the guess falls short, by less for larger visits")
 def test_the_days_count_covers_every_byte_over_ipv6(tmp_path):
     def on_the_wire():
         counters = dict(map(str.split, lab.output(host, ["cat", "/proc/net/snmp6"]).splitlines()))
@@ -34,7 +30,8 @@ def test_the_days_count_covers_every_byte_over_ipv6(tmp_path):
     def stop_when_quiet(job):
         lab.wait_for(host, job, lambda: not lab.output(host, ["ss", "-Htn", "dport", "=", "443"]),
                      300)
-        lab.stop(host, job)
+        # Under Wine, SIGTERM is a kill, which loses the last seconds of the count.
+        lab.stop(host, job, signal.SIGINT)
 
     with session.running("spending", OPTIONS) as lab:
         host = next(client for client in lab.plan.clients if client.ipv6)

@@ -35,13 +35,19 @@ Instant answered_at(Socket& socket, Instant asked) {
   return round_trip ? std::min(now(), asked + *round_trip) : now();
 }
 
-uint64_t wire_bytes(Socket& socket, const Endpoint& peer, bool is_connected) {
+// At its worst: segments that fit IPv6's least MTU, and an ACK for each.
+void reckon(os::Traffic& traffic, size_t bytes) {
+  constexpr size_t kLeastSegment = 1208;
+  traffic.segments += 2 * ((bytes + kLeastSegment - 1) / kLeastSegment);
+  traffic.payload += bytes;
+}
+
+uint64_t wire_bytes(const os::Traffic& traffic, const Endpoint& peer, bool is_connected) {
   // They pass once the socket is gone: a FIN each way, the server's last records, and the answers.
   constexpr uint64_t kClosingSegments = 8;
   // With TCP's timestamps.
   const uint64_t header = peer.address.is_v4() ? 52 : 72;
-  const auto [segments, payload] = os::traffic(handle_of(socket));
-  return payload + header * (segments + (is_connected ? kClosingSegments : 0));
+  return traffic.payload + header * (traffic.segments + (is_connected ? kClosingSegments : 0));
 }
 
 bool has_failed(Socket& socket) {
@@ -97,6 +103,8 @@ void DecoySocket::connect(std::span<const IpAddress> sources,
       socket_.set_option(asio::ip::tcp::no_delay(true), error);
       os::stamp_arrivals(handle_of(socket_));
       socket_.non_blocking(true, error);
+      constexpr uint64_t kHandshake = 3;
+      reckoned_.segments = kHandshake;
       connected(local_->address);
       await_data();
       loop_.core().handle_connected(id_, at);
@@ -167,6 +175,7 @@ void DecoySocket::read() {
     const MutableBytes buffer = loop_.scratch().first(core.read_size(id_));
     const auto [size, arrived] = receive(socket_, buffer, error);
     if (size > 0) {
+      reckon(reckoned_, size);
       core.handle_data(id_, buffer.first(size), arrived);
     }
     if (size < buffer.size()) {
@@ -185,7 +194,9 @@ bool DecoySocket::send(ByteView bytes) {
   drop_if_slept();
   if (queued_.empty()) {
     std::error_code error;
-    bytes = bytes.subspan(socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error));
+    const size_t size = socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error);
+    reckon(reckoned_, size);
+    bytes = bytes.subspan(size);
     if (bytes.empty()) {
       return true;
     }
@@ -218,7 +229,9 @@ void DecoySocket::await_room() {
 
 void DecoySocket::report_traffic() {
   if (socket_.is_open() && !closing_) {
-    loop_.core().handle_measured(id_, wire_bytes(socket_, decoy_, local_.has_value()));
+    const os::Traffic counted = os::traffic(handle_of(socket_));
+    loop_.core().handle_measured(
+        id_, wire_bytes(counted.segments > 0 ? counted : reckoned_, decoy_, local_.has_value()));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "io/client/loop.hpp"
+#include "io/system/os.hpp"
 
 namespace refract::io {
 
@@ -46,6 +47,8 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
   std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   // The rest of one write.
   Bytes queued_;
+  // For a system that does not count, as Windows.
+  os::Traffic reckoned_;
   bool closing_ = false;
 };
 
