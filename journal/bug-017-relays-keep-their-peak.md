@@ -10,6 +10,6 @@ Each has a bound, and together they come to about 12 MB a shard, the samples and
 **Fix.** Each pool gives back what it has stopped using, so steady load allocates no more than before. The `Packer` frees the slots that lay unused for 10 s, a slot of the timer wheel
 frees its vector after a lap without an entry, and the resolver keeps one channel once it holds no name. The samples stay: they are what a shard knows of its routes, at most 255 for each.
 
-**Not measured.** The soak of 43 minutes was not run again, so whether its 10% is met now is not known.
+**Measured later.** Relays then [grew 10.3%](bug-1471-a-relays-memory-is-not-all-counted.md) in the soak.
 
 **Tests.** `PackerMemory.ABurstLeavesNoneBehind`, `Timers.ABurstLeavesNoMemoryBehind` and `ResolverTest.ABurstLeavesOneChannelBehind`.

@@ -163,7 +163,7 @@ async def trial(lab, seconds, stack):
     greed.append(asyncio.create_task(greedy_calls(lab, calls, peer)))
     end = time.monotonic() + seconds
     lines = await talk
-    assert not any(task.done() for task in greed)
+    assert all([task.cancel() for task in greed]), "a part of the load had ended"
     return lines, codes, station.metrics(lab, relay)
 
 
