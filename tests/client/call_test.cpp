@@ -81,7 +81,7 @@ TEST_F(CallTest, ACallIsOnTimeAndItsSpendingEndsWithIt) {
 }
 
 struct DownloadsOnly : CallTest {
-  DownloadsOnly() : CallTest({}, {site({.download = 3000, .calls = 20})}) {}
+  DownloadsOnly() : CallTest({}, {sites()[kFiles], site({.download = 3000, .calls = 20})}) {}
 };
 
 TEST_F(DownloadsOnly, ACallsLargeDatagramsAreOnTime) {
