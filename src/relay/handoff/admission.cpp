@@ -15,6 +15,7 @@ constexpr double kShort = 0.9;
 // The rest is kept for small seats.
 constexpr double kFullForLargeSeats = 0.95;
 constexpr double kFullForBuffers = 0.75;
+constexpr double kFullForWaitingStreams = 0.6;
 // Only flows can empty buffers and end streams, so they may always have this much.
 constexpr double kMemoryKeptForFlows = 0.1;
 constexpr Duration kLagMemory = 500ms;
@@ -244,6 +245,10 @@ bool Admission::is_short(const Settings& settings) const {
 bool Admission::takes_too_much(const Settings& settings, size_t streams_of_tunnel) const {
   return streams_of_tunnel >= kStreamsOfALightUser &&
          std::max(memory(settings), descriptors(settings)) > kFullForBuffers;
+}
+
+bool Admission::has_idle_memory(const Settings& settings) const {
+  return memory(settings) < kFullForWaitingStreams;
 }
 
 size_t Admission::spare_memory(const Settings& settings) const {

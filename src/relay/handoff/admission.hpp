@@ -93,6 +93,8 @@ class Admission {
   [[nodiscard]] bool takes_too_much(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;
+  // Streams that wait for their turns may have more of it.
+  [[nodiscard]] bool has_idle_memory(const Settings& settings) const;
 
   // The gauge of a decoy's flows.
   size_t& flows_to(const Settings& settings, const Endpoint& decoy);

@@ -364,6 +364,12 @@ void Session::account() {
   tunnel_->set_receive_budget(std::min(most.receive_budget, share));
 }
 
+bool Session::may_overdraw(size_t bytes) const {
+  return !absence_ && context_.admission.has_idle_memory(*context_.settings) &&
+         tunnel_->buffered() + bytes <=
+             limits_of(context_.settings->fleet().limits).send_budget / 2;
+}
+
 void Session::end() {
   give_up_seat();
   buffered_.set(0);

@@ -32,6 +32,9 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
   // Its streams take up room that further ones may need.
   [[nodiscard]] bool is_crowded() const;
+  [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
+  // It may hold so many bytes more, whatever its seat.
+  [[nodiscard]] bool may_overdraw(size_t bytes) const;
   // Its client acts on the news that a stream is stranded.
   [[nodiscard]] bool heeds_notices() const { return messenger_.clients_places().has_value(); }
 
@@ -71,7 +74,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool is_over(Instant now) const;
   [[nodiscard]] Use use() const override;
   void handle_seat(Instant now) override;
-  [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
   [[nodiscard]] bool lacks_places() const;
   void make_room(Instant now);
   void take_place(Instant now);

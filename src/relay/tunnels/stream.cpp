@@ -11,6 +11,10 @@ constexpr size_t kLongestTurn = 64 << 10;
 constexpr size_t kFastWindow = 512 << 10;
 constexpr size_t kMostAssociations = 64;
 constexpr Duration kLookAtVerdict = 20ms;
+// A server gives up a reader that has not taken a third of its send buffer in a minute. That buffer
+// grows with ours, up to 4 MB. So a stream that waits for its turn takes half of ours this often.
+constexpr Duration kSipInterval = 5s;
+constexpr size_t kLargestSip = 160 << 10;
 
 Ending ending_of(Dialer::State failure, const Dialer& dialer) {
   switch (failure) {
@@ -71,6 +75,7 @@ size_t Stream::move(size_t most, Instant now) {
   most = std::min(most, kLongestTurn);
   const size_t uploaded = upload(most);
   const size_t downloaded = download(most, now);
+  sip(now);
   if (uploaded == most) {
     session_.poke(*this, now);
   }
@@ -84,7 +89,7 @@ size_t Stream::move(size_t most, Instant now) {
     }
     close(*ending);
   }
-  wake_at(end_.next_look());
+  wake_at(std::min(end_.next_look(), next_sip_));
   if (!closed_) {
     review_way_out(now);
   }
@@ -253,6 +258,23 @@ size_t Stream::download(size_t most, Instant now) {
     session_.poke(*this, now);
   }
   return count;
+}
+
+void Stream::sip(Instant now) {
+  if (!session_.has_small_seat() || !socket_->readable() || socket_->has_finished() ||
+      tunnel_.writable(id_) > 0) {
+    next_sip_ = kNever;
+    return;
+  }
+  if (now >= next_sip_) {
+    next_sip_ = kNever;
+    if (const size_t size = std::min(socket_->backlog() / 2, kLargestSip);
+        size > 0 && !tunnel_.is_sealed(id_) && session_.may_overdraw(size)) {
+      context_.stats.useful_bytes +=
+          tunnel_.write(id_, size, [&](auto rooms) { return socket_->scatter(rooms); });
+    }
+  }
+  next_sip_ = std::min(next_sip_, now + kSipInterval);
 }
 
 void Stream::close(Ending ending) {

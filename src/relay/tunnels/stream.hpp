@@ -52,6 +52,8 @@ class Stream final : private Socket::Listener, private Timed {
   void deliver_leftover(Instant now);
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
+  // Reads beyond what a small seat may hold, so that the destination does not lose patience.
+  void sip(Instant now);
   void close(tunnel::Ending ending);
 
   Context& context_;
@@ -70,6 +72,7 @@ class Stream final : private Socket::Listener, private Timed {
   std::unique_ptr<Leftover> leftover_;
   // Of the socket, once that has been limited.
   size_t window_ = 0;
+  Instant next_sip_ = kNever;
   // A count that moves with what its destination takes, as of has_stalled(). Empty until then.
   std::optional<uint64_t> delivered_;
   Way family_ = Way::kIpv4;

@@ -1,0 +1,104 @@
+#include "known_bug.hpp"
+#include "relay/session_fixture.hpp"
+
+namespace refract::relay {
+namespace {
+
+// An endless download waits for its turn. Its client only stays in touch.
+struct WaitingDownload : SessionTest {
+  // As measured with nginx on Linux: what the relay's kernel holds, and what must be read in each
+  // minute for the server to go on.
+  static constexpr size_t kBacklog = 80'000;
+  static constexpr size_t kEnough = 220'000;
+
+  WaitingDownload() {
+    for (; !context.seats.review(2, now); now += 10ms) {
+    }
+    context.seats.reseat(*session, now);
+    server = &connect();
+  }
+
+  size_t read_in_a_minute() {
+    const size_t before = sent.size();
+    for (int second = 0; second < 60; ++second, now += 1s) {
+      const Bytes more = noise(kBacklog - server->unread.size());
+      append(sent, more);
+      append(server->unread, more);
+      if (!more.empty()) {
+        server->listener->handle_socket(now);
+      }
+      Bytes record(100);
+      near.seal(offset, record, now);
+      far.open(offset, record, now);
+      session->poke(now);
+      serve();
+      far.seal(offset, record, now);
+      near.open(offset, record, now);
+      offset += record.size();
+    }
+    return sent.size() - before;
+  }
+
+  FakeEgress::Peer* server = nullptr;
+  Bytes sent;
+};
+
+TEST_F(WaitingDownload, ItsServerIsReadOnAndNoByteIsLost) {
+  for (int minute = 0; minute < 5; ++minute) {
+    ASSERT_GT(read_in_a_minute(), kEnough) << minute;
+  }
+  Bytes arrived;
+  for (int round = 0; round < 1000 && arrived.size() < sent.size(); ++round) {
+    exchange();
+    append(arrived, read());
+  }
+  EXPECT_TRUE(arrived == sent);
+}
+
+TEST_F(WaitingDownload, ItLeavesMemoryForThoseWhoseTurnItIs) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 2;
+  context.settings = settings_of(fleet);
+  for (int minute = 0; minute < 5; ++minute) {
+    read_in_a_minute();
+  }
+  EXPECT_GT(context.admission.spare_memory(*context.settings), 0);
+  EXPECT_EQ(context.admission.pressure(*context.settings), 0);
+}
+
+TEST_F(WaitingDownload, ItsServerIsReadOnHoweverLongTheLineIs) {
+  for (int minute = 0; minute < 10; ++minute) {
+    read_in_a_minute();
+  }
+  EXPECT_LT(session->tunnel()->buffered(), 5 << 20);
+  KNOWN_BUG(1530, { EXPECT_GT(read_in_a_minute(), kEnough); });
+}
+
+// The answer to a seek comes behind all that the relay and its kernel have taken.
+TEST_F(SessionTest, ASeekEarlyInAVideoOnASlowLinkIsAnsweredInTenSeconds) {
+  constexpr size_t kTunedBuffer = 2'700'000;
+  FakeEgress::Peer& server = connect();
+  size_t sent = 0;
+  size_t arrived = 0;
+  const auto carry_at_3_megabits = [&] {
+    const size_t held = std::max(server.unread.size(), std::min(server.window, kTunedBuffer));
+    sent += held - server.unread.size();
+    server.unread.resize(held);
+    server.listener->handle_socket(now);
+    exchange(8);
+    arrived += read().size();
+    now += 333ms;
+  };
+  for (const Instant end = now + 1s; now < end;) {
+    carry_at_3_megabits();
+  }
+  const Instant sought = now;
+  for (const size_t stale = sent; arrived <= stale && now < sought + 1min;) {
+    carry_at_3_megabits();
+  }
+  ASSERT_LT((now - sought) / 1s, 20);
+  KNOWN_BUG(1524, { EXPECT_LT((now - sought) / 1ms, 10'000); });
+}
+
+}  // namespace
+}  // namespace refract::relay
