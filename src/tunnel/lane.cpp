@@ -36,6 +36,9 @@ bool Lane::attach(std::shared_ptr<Tunnel> tunnel) {
 
 void Lane::detach() {
   if (tunnel_) {
+    // One that no relay took over must not pass for a flow that a censor broke at its first record.
+    flow_->stalled |=
+        role_ == Role::kClient && opened_until_ == 0 && flow_->progressed == Instant{};
     std::exchange(tunnel_, nullptr)->remove_flow(*std::exchange(flow_, nullptr));
   }
 }
