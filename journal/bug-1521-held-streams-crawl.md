@@ -9,6 +9,6 @@
 **Why it stays.** The stream's size is not known when it is confirmed, and by the time it shows, the relay has acknowledged the destination's bytes. Three things can then be done. A reset loses those bytes, which was bug 7.
 Buying the room costs over 200 MB for each megabyte. That leaves the wait, which ends as soon as a better decoy works.
 
-**The refusals in the checks of 0.5.0.** Of seed 814207's 2,074, one such user had 2,046. The 2,623 and 6,647 of the other two seeds have not been read.
+**The refusals in the checks of 0.5.0.** Of seed 814207's 2,074, one such user had 2,046. The other two seeds [had such users too](refusals-in-the-checks.md).
 
 **Test.** `ScarceRoom.AStreamThatWasAcceptedIsNotCut` has the expected failure.

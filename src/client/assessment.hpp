@@ -70,6 +70,8 @@ struct Assessment {
   // fewer flows than a user who is served does. Takeovers bring it down again, and it does not
   // outlast the refusals.
   [[nodiscard]] Duration pause(Instant now) const;
+  // That pause leaves a tunnel few flows.
+  [[nodiscard]] bool backs_off(Instant now) const { return pause(now) >= 100ms; }
 };
 
 Assessment assess(const OutcomeLog& log);

@@ -19,6 +19,13 @@ constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes
 // For so long a flow of a tunnel that was given up may wait for room to say so.
 constexpr Duration kLongestFarewell = 1500ms;
 
+// One visit to it has room for dozens of streams' first bytes.
+bool takes_requests(const std::shared_ptr<Decoy>& decoy) {
+  constexpr float kRoom = 4000;
+  return decoy->has_worked() &&
+         decoy->deck().mean([](const Card& card) { return total(card.forecast.up); }) >= kRoom;
+}
+
 }  // namespace
 
 Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random,
@@ -209,6 +216,9 @@ void Client::plan(Instant now) {
   sessions_.review(now);
   review_shortage(now);
   const auto session = sessions_.current();
+  const bool is_crowded = decoys_.assessment().last_refusal > now - kLongestStall ||
+                          (session && session->seat.is_rationed());
+  streams_.set_room_is_scarce(is_crowded && std::ranges::none_of(decoys_.decoys(), takes_requests));
   streams_.place_waiting(session, now);
   if (flows_.gets_on_slowly()) {
     streams_.prolong_waiting();

@@ -41,7 +41,6 @@ class Flows {
 
   [[nodiscard]] size_t size() const { return flows_.size(); }
   [[nodiscard]] Instant last_started() const { return last_started_; }
-  [[nodiscard]] SocketId last_socket() const { return next_socket_ - 1; }
   [[nodiscard]] bool relay_speaks(Instant now) const;
   // A flow is undecided, and has had answers, but late ones.
   [[nodiscard]] bool gets_on_slowly() const;

@@ -87,6 +87,15 @@ float bytes_of(const Pick& pick) {
 
 float mean_bytes(const std::shared_ptr<Decoy>& decoy) { return decoy->deck().mean_wire_bytes(); }
 
+bool is_known(const std::shared_ptr<Decoy>& decoy) {
+  return decoy->has_worked() && !decoy->is_down();
+}
+
+void note_choice(Session& session, const std::shared_ptr<Decoy>& decoy, Instant now) {
+  session.last_went_to_known_decoy = is_known(decoy);
+  session.tried_unknown_decoy = is_known(decoy) ? session.tried_unknown_decoy : now;
+}
+
 // One whose handshakes fail plays no visit.
 float bytes_of_try(const Pick& pick) { return pick.decoy->is_down() ? 0 : bytes_of(pick); }
 
@@ -282,6 +291,13 @@ void Planner::start_farewell(const std::shared_ptr<Session>& session, const Pick
   parts_.flows.start(pick.decoy, pick.decoy->play(pick.stratum), session, now);
 }
 
+// Where a tunnel's flows are few, decoys that only promise more room get one now and then.
+bool Planner::keeps_to_known(const Session& session, Instant now) const {
+  constexpr Duration kTrialPause = 10s;
+  return (session.seat.is_small() || parts_.decoys.assessment().backs_off(now)) &&
+         session.tried_unknown_decoy > now - kTrialPause;
+}
+
 // Rests last for minutes, and so would a shortage after its cause has gone.
 void Planner::try_for_room(Instant now) {
   if (now >= parts_.shortage.next_trial(now) && may_start(now)) {
@@ -290,8 +306,12 @@ void Planner::try_for_room(Instant now) {
     const bool can_wait = session && are_all_held(*session) && !parts_.streams.any_unanswered();
     if (pick && !parts_.flows.playable({pick->decoy}, true, now).empty() &&
         !parts_.flows.is_busy(*pick->decoy) &&
+        (!session || is_known(pick->decoy) || !keeps_to_known(*session, now)) &&
         (!can_wait || budget_.allows(bytes_of_try(*pick), now))) {
       budget_.spend(can_wait ? bytes_of_try(*pick) : 0, now);
+      if (session) {
+        note_choice(*session, pick->decoy, now);
+      }
       parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
     }
   }
@@ -359,6 +379,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
     Card card = pick->decoy->play(pick->stratum);
     session->stagger = std::max(pick->decoy->horizon() == UINT64_MAX ? 0s : kBrokenStagger,
                                 session->seat.pause_after(card));
+    note_choice(*session, pick->decoy, now);
     parts_.flows.start(pick->decoy, std::move(card), session, now);
     replan_by(now + spacing(now));
   }
@@ -366,13 +387,22 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
 
 std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) {
   const Supply supply = parts_.flows.supply_of(session, now);
-  const Decoys decoys = parts_.flows.playable(
+  Decoys decoys = parts_.flows.playable(
       parts_.decoys.decoys(), supply.steady <= 0ms && now - session.last_started > 1s, now);
   if (session.doubted != kNever) {
     return choose_probe(session, decoys, now);
   }
+  if (keeps_to_known(session, now) && std::ranges::any_of(decoys, is_known)) {
+    std::erase_if(decoys, std::not_fn(is_known));
+  }
   const bool can_wait =
       session.demand.can_wait(*session.tunnel, now) && !parts_.streams.any_unanswered();
+  if (session.seat.owes_relief(now) && !parts_.shortage.is_hopeless()) {
+    const Decoys all = playable_if_rested(parts_.decoys.decoys(), now);
+    if (auto relief = session.seat.relieve(*session.tunnel, supply.room, all, now)) {
+      return relief;
+    }
+  }
   const Decoys offered = can_wait ? affordable(decoys, now) : decoys;
   session.saves_data = offered.size() < decoys.size() && session.tunnel->unsent() > 0;
   if (!parts_.shortage.is_hopeless()) {
@@ -504,17 +534,17 @@ Decoys Planner::due_for_probe(const Session& session, Instant now) const {
 std::optional<Pick> Planner::choose_probe(const Session& session, const Decoys& playable,
                                           Instant now) const {
   // The others mostly lead to no station, and get every other turn.
-  const auto is_known = [](const auto& each) { return each->has_worked() && !each->is_down(); };
   const Decoys due = due_for_probe(session, now);
   Decoys known;
-  if (std::ranges::none_of(parts_.decoys.decoys(), [&](const auto& each) {
-        return is_known(each) && each->last_flow == parts_.flows.last_socket();
-      })) {
+  if (!session.last_went_to_known_decoy || keeps_to_known(session, now)) {
     std::ranges::copy_if(due, std::back_inserter(known), is_known);
   }
   if (now - session.doubted > kLongDoubt || session.is_in_outage(now)) {
     const auto pick = next_in_turn(playable_if_rested(known, now));
-    return pick ? pick : next_in_turn(playable_if_rested(due, now));
+    // Another tunnel may have all the flows that those allow. This one is next, if it waits.
+    const bool waits = !known.empty() && parts_.flows.relay_speaks(now) &&
+                       now - session.last_started < kLongestDeafness;
+    return pick || waits ? pick : next_in_turn(playable_if_rested(due, now));
   }
   const auto pick =
       choose_listener(known.empty() ? playable : parts_.flows.playable(known, true, now));

@@ -66,6 +66,7 @@ class Planner {
   void seek(Instant now);
   [[nodiscard]] Decoys fit_for_farewell(Instant now) const;
   void start_farewell(const std::shared_ptr<Session>& session, const Pick& pick, Instant now);
+  [[nodiscard]] bool keeps_to_known(const Session& session, Instant now) const;
   void try_for_room(Instant now);
   void serve(const std::shared_ptr<Session>& session, Instant now);
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;

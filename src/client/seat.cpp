@@ -19,6 +19,9 @@ constexpr float kTurnPatience = 3;
 constexpr float kTurnSurcharge = 3;
 // A turn that is overdue is asked about no more often.
 constexpr Duration kAskAgain = 10s;
+constexpr Duration kBeforeRelief = 15s;
+// Then neither a heavy visit nor a decoy's rest puts the next try off for longer.
+constexpr Duration kLongestReliefPause = 20s;
 
 }  // namespace
 
@@ -26,10 +29,14 @@ void Seat::hear(tunnel::Seat told, Instant now) {
   told_ = told;
   heard_ = now;
   small_since_ = is_small() ? std::min(small_since_, now) : kNever;
+  backlog_since_ = is_small() ? backlog_since_ : kNever;
   asked_ = kNever;
 }
 
 void Seat::review(tunnel::Tunnel& tunnel, bool has_new_streams, Instant now) {
+  // A wait for credit is no break.
+  const bool has_backlog = tunnel.unsent() > 0 || tunnel.buffered() >= tunnel::Seat::kBulk;
+  backlog_since_ = has_backlog ? std::min(backlog_since_, now) : kNever;
   const bool is_due = told_.size == Size::kInLine ? now > heard_ + std::max(told_.wait, kAskAgain)
                                                   : told_.size == Size::kSmall;
   if (is_due && asked_ == kNever &&
@@ -49,6 +56,31 @@ void Seat::price(Demand& demand) const {
 bool Seat::holds(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const {
   return is_small() &&
          std::max<uint64_t>(tunnel.unacknowledged(id), tunnel.awaited(id)) >= tunnel::Seat::kBulk;
+}
+
+bool Seat::owes_relief(Instant now) const {
+  // A visit that stayed plain has cost the relay next to nothing.
+  const auto decoy = relief_.decoy.lock();
+  const bool was_taken = decoy && decoy->standing().last_takeover >= relief_.at;
+  const auto bytes = was_taken ? static_cast<int64_t>(decoy->deck().mean_wire_bytes()) : 0;
+  return backlog_since_ < now - kBeforeRelief &&
+         now >= relief_.at + std::clamp(bytes * kByte, kLongestPause, kLongestReliefPause);
+}
+
+std::optional<Pick> Seat::relieve(const tunnel::Tunnel& tunnel, const Forecast& supply,
+                                  Decoys decoys, Instant now) {
+  // A crowded relay's refusals put decoys to rest too, so one of those is tried now and then.
+  const auto is_doubtful = [&](const auto& decoy) {
+    return decoy->rests_until() > now || decoy->only_failed();
+  };
+  const bool may_try = now - tried_doubtful_ >= kLongestReliefPause;
+  std::erase_if(
+      decoys, [&](const auto& each) { return is_doubtful(each) && (!may_try || each->is_down()); });
+  const float lack = static_cast<float>(tunnel.unsent_with_aside()) - total(supply.up);
+  auto pick = choose_cheapest(decoys, lack, 0, kLongestReliefPause);
+  relief_ = {pick ? pick->decoy : nullptr, now};
+  tried_doubtful_ = pick && is_doubtful(pick->decoy) ? now : tried_doubtful_;
+  return pick;
 }
 
 Duration Seat::pause_after(const Card& card) const {

@@ -14,6 +14,7 @@ class Seat {
   void review(tunnel::Tunnel& tunnel, bool has_new_streams, Instant now);
 
   [[nodiscard]] bool is_small() const { return told_.size >= tunnel::Seat::Size::kSmall; }
+  [[nodiscard]] bool is_rationed() const { return told_.size != tunnel::Seat::Size::kLarge; }
   // Cover is dearer while others wait for what it takes.
   void price(Demand& demand) const;
   [[nodiscard]] Instant small_since() const { return small_since_; }
@@ -24,6 +25,12 @@ class Seat {
   // The cheapest visit with room for the short messages that wait, unless that is coming anyway.
   [[nodiscard]] std::optional<Pick> choose(const tunnel::Tunnel& tunnel, const Forecast& supply,
                                            const Decoys& decoys, Instant now) const;
+  // A program hears nothing while its upload waits. So once bytes have waited long, a visit now and
+  // then is chosen for them alone, whether or not they are held for the turn.
+  [[nodiscard]] bool owes_relief(Instant now) const;
+  // `decoys` includes those that rest.
+  std::optional<Pick> relieve(const tunnel::Tunnel& tunnel, const Forecast& supply, Decoys decoys,
+                              Instant now);
   // Until the next flow may start, after one that plays `card`.
   [[nodiscard]] Duration pause_after(const Card& card) const;
 
@@ -33,6 +40,15 @@ class Seat {
   Instant small_since_ = kNever;
   // For a turn, with no answer yet.
   Instant asked_ = kNever;
+  // Since then a small seat has had bytes to send, without a break.
+  Instant backlog_since_ = kNever;
+  // The last visit for those.
+  struct Relief {
+    std::weak_ptr<Decoy> decoy;
+    Instant at{};
+  };
+  Relief relief_;
+  Instant tried_doubtful_{};
 };
 
 }  // namespace refract::client

@@ -93,6 +93,9 @@ struct Session {
   // The last flow that was started for it, and how long the next must wait.
   Instant last_started{};
   Duration stagger{};
+  // That decoy has worked. Another tunnel's flows must not take this one's turns at such decoys.
+  bool last_went_to_known_decoy = false;
+  Instant tried_unknown_decoy = Instant::min();
   // The first flow that was started after its last word, if that is later than the word.
   Instant first_asked{};
   Instant next_listener{};

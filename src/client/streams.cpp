@@ -46,6 +46,13 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   }
 }
 
+// In scarce room, the streams that a tunnel confirms could starve each other. So further ones wait,
+// and may be refused, until it has got round to those that it has.
+bool Streams::is_behind(const Session& session) const {
+  constexpr size_t kMostUnsent = 12;
+  return room_is_scarce_ && session.tunnel->short_streams_waiting() >= kMostUnsent;
+}
+
 // A chat needs a connection or two. A page's further ones wait here, where they take none of the
 // relay's memory, and no destination loses patience with them. But each is dialled while there is
 // still time for an answer.
@@ -57,16 +64,18 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
     const Stream& stream = streams_.at(id);
     dialled[stream.destination.host] += stream.dialled >= session->seat.small_since() ? 1 : 0;
   }
+  bool keeps_up = !(room_is_scarce_ && session->tunnel->is_congested()) && !is_behind(*session);
   for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
     Stream& stream = streams_.at(id);
     stream.patient = true;
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
-    } else if (session->tunnel->has_room() &&
+    } else if (keeps_up && session->tunnel->has_room() &&
                (dialled[stream.destination.host]++ < kStreamsOfAChat ||
                 now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);
+      keeps_up = !is_behind(*session);
     }
   }
 }
@@ -87,6 +96,9 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
           prolong_waiting();
         }
         return;
+      }
+      if (is_behind(*session)) {
+        return prolong_waiting();
       }
       dial(waiting_.front(), session, now);
     }

@@ -52,6 +52,8 @@ class Streams {
   void ask_elsewhere(const Session& session);
   // The streams that wait do so for a relay that may yet be heard again.
   void prolong_waiting();
+  // The station is crowded, and the decoys that work have little room upward.
+  void set_room_is_scarce(bool is_scarce) { room_is_scarce_ = is_scarce; }
   void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
   // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
@@ -122,6 +124,7 @@ class Streams {
     }
   };
 
+  [[nodiscard]] bool is_behind(const Session& session) const;
   void place_on_small_seat(const std::shared_ptr<Session>& session, Instant now);
   void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
   void go_on_without(StreamId id, const Session& session);
@@ -142,6 +145,7 @@ class Streams {
   Instant gets_on_until_{};
   std::deque<Event> events_;
   StreamId next_ = 1;
+  bool room_is_scarce_ = false;
 };
 
 }  // namespace refract::client

@@ -213,7 +213,9 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     const bool full = offer.profile != hosted_.starter->id;
     const auto& current = world_.pools_.at(hosted_.full.host)->current;
     const auto known = world_.tunnels_.find(rehomed_ ? 0 : offer.tunnel);
-    if ((site_.refused > 0 && world_.random_.unit() < site_.refused) ||
+    const bool is_spare = world_.has_spare_flows && known != world_.tunnels_.end() &&
+                          known->second->flow_count() == 0;
+    if ((site_.refused > 0 && !is_spare && world_.random_.unit() < site_.refused) ||
         (full && !(world_.relay_has_profiles && current.contains(offer.profile))) ||
         (relay_ < world_.relay_ && tagged_ < world_.away_until_) ||
         (known == world_.tunnels_.end() && ((world_.fleet_is_full && offer.tunnel == 0) ||

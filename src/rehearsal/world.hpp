@@ -109,6 +109,8 @@ class World : private Host {
   std::optional<uint32_t> relays_places = Session::kMostStreams;
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
+  // As at a relay that is short of flows, a tunnel that has none escapes Site::refused.
+  bool has_spare_flows = false;
   // Otherwise `destination` confirms streams, if it likes.
   bool connects_at_once = true;
   bool next_send_throws = false;
