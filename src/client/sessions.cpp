@@ -134,7 +134,7 @@ void Sessions::review(Instant now) {
   }
   for (const auto& session : sessions_) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
-      streams_.ask_elsewhere(*session);
+      streams_.ask_elsewhere(*session, now);
     }
     note_progress(*session, now);
     // A doubted tunnel stays until there is another, since a full fleet would give us none.

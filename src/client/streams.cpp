@@ -155,11 +155,14 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
 }
 
 // Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
-// and no byte twice. The first dial stays, since it may have had the only one that is accepted.
-void Streams::ask_elsewhere(const Session& session) {
+// and no byte twice. The first dial stays, since it may have had the only one that is served. For
+// the same reason a relay that is known to have dialled gets some time to come back.
+void Streams::ask_elsewhere(const Session& session, Instant now) {
   for (const auto& [within, id] : session.streams) {
     const Stream& stream = streams_.at(id);
-    if (!stream.ready && !stream.refusal &&
+    const bool is_dialling =
+        session.tunnel->unacknowledged(within) == 0 && now < stream.opened + kLongestWait;
+    if (!stream.ready && !stream.refusal && !is_dialling &&
         std::ranges::all_of(stream.dials, &Session::seems_dead, &Dial::session)) {
       wait(id);
     }

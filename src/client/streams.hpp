@@ -49,7 +49,7 @@ class Streams {
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
   // Has that tunnel's streams that are not yet ready wait for another as well.
-  void ask_elsewhere(const Session& session);
+  void ask_elsewhere(const Session& session, Instant now);
   // The streams that wait do so for a relay that may yet be heard again.
   void prolong_waiting();
   // The station is crowded, and the decoys that work have little room upward.

@@ -372,7 +372,8 @@ TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
   EXPECT_GT(world_.sites[kFiles].flows, visits);
 }
 
-// The first relay leaves as it dials. Its answer, and then any other relay's, are as given.
+// The first relay leaves as it dials, before it has acknowledged the stream. Its answer, and then
+// any other relay's, are as given.
 class SecondDial : public ClientTest {
  protected:
   using Answer = std::optional<Ending>;
@@ -391,7 +392,7 @@ class SecondDial : public ClientTest {
       const bool is_first = ++dials_ == 1;
       const Answer answer = is_first ? first : later;
       if (is_first) {
-        world_.agenda.at(world_.now(), leave);
+        leave();
       }
       world_.agenda.at(world_.now() + (is_first ? 0s : later_takes), [=] {
         answer ? tunnel->close(event.stream, *answer) : tunnel->confirm(event.stream);
@@ -440,6 +441,19 @@ TEST_F(SecondDial, ADestinationThatServesOnlyItsFirstConnectionServesTheProgram)
   };
   const StreamId id = open_as(pause_, kConnects, kConnects);
   KNOWN_BUG(1363, { EXPECT_TRUE(echoes(id, "once")); });
+}
+
+TEST_F(SecondDial, NoneIsMadeInAPauseOfARelayThatHasAcknowledgedTheFirst) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.connects_at_once = false;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened && ++dials_ == 1) {
+      world_.agenda.at(world_.now(), pause_);
+      world_.agenda.at(world_.now() + 1s, [=] { tunnel->confirm(event.stream); });
+    }
+  };
+  EXPECT_TRUE(programs_[open()].ready);
+  EXPECT_EQ(dials_, 1);
 }
 
 TEST_F(SecondDial, IfBothAreRefusedSoIsTheProgram) {
