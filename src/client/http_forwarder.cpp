@@ -139,9 +139,17 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
 // A program sees for itself that a body is cut, or that no answer has come. But a browser takes
 // the first bytes of one for a whole page in HTTP/0.9.
 Bytes HttpForwarder::read_end(bool has_begun) {
-  return stage_ == Stage::kHead && (has_begun || answer_.has_begun())
+  return stage_ == Stage::kHead && (has_begun || has_hidden_answer_ || answer_.has_begun())
              ? refuse("The site closed the connection without a whole answer.")
              : stop_waiting();
+}
+
+// Java repeats a request that has drawn nothing but a 100. A byte that is held back stays so: with
+// a whole answer, curl would take its cut upload for a success.
+Bytes HttpForwarder::read_reset() {
+  return stage_ == Stage::kHead && has_hidden_answer_
+             ? refuse("The site reset the connection without a final answer.")
+             : Bytes();
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {
@@ -175,6 +183,7 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
   const bool passes = request_.head().find("expect")
                           ? head.status == kContinue && std::exchange(awaits_continue_, false)
                           : request_.head().version > 10;
+  has_hidden_answer_ |= passes && head.status != kContinue;
   answer_.restart();
   return passes ? to_bytes(as_bytes("HTTP/1.1 100 Continue\r\n\r\n")) : Bytes();
 }

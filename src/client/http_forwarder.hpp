@@ -33,6 +33,8 @@ class HttpForwarder {
   Bytes read_answer(ByteView from_site);
   // The same for the site's clean end. `has_begun` if the program has had the start of an answer.
   Bytes read_end(bool has_begun = false);
+  // And for its reset.
+  Bytes read_reset();
   // The answer's end waits for an upload that some programs give up at such an answer's head.
   [[nodiscard]] bool may_wait_in_vain() const {
     return !last_byte_.empty() && answer_.head().status / 100 != 2;
@@ -65,6 +67,8 @@ class HttpForwarder {
   // an answer that says "close", so that waits.
   bool awaits_upload_ = false;
   Bytes last_byte_;
+  // Another interim answer was passed as a 100.
+  bool has_hidden_answer_ = false;
   std::string_view error_;
 };
 

@@ -116,16 +116,31 @@ def test_the_promise_check_sees_a_connection_that_the_censor_has_stopped(lab):
     assert list(verdict.violations) == ["direct"]
 
 
+def own_files(folder):
+    return ["unshare", "--mount", "sh", "-ec", "for name in hosts resolv.conf; do "
+            'mount --bind $0/$name /etc/$name; done; exec "$@"', folder]
+
+
+def test_a_refusal_outweighs_a_later_address_that_is_unreachable(lab, tmp_path):
+    (tmp_path / "hosts").write_text("127.0.0.1 bank.example\n203.0.113.77 bank.example\n")
+    lab.output("client0", ["ip", "route", "replace", "unreachable", "203.0.113.77"])
+    (tmp_path / "resolv.conf").write_text("")
+    with client(lab, tmp_path, *own_files(tmp_path), "env", "RESOLV_MULTI=on"):
+        with lab.inside("client0"):
+            program = socket.create_connection(PROXY, 60)
+        with program:
+            program.sendall(b"\5\1\0\5\1\0\3\14bank.example\0\1")
+            assert read(program)[0][3] == 5
+
+
 def test_a_silent_name_holds_up_neither_another_nor_a_stop(lab, site, tmp_path):
     (tmp_path / "hosts").write_text("127.0.0.1 bank.example\n")
     (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.9\noptions timeout:30 attempts:5\n")
-    own_files = ["unshare", "--mount", "sh", "-ec", "for name in hosts resolv.conf; do "
-                 'mount --bind $0/$name /etc/$name; done; exec "$@"', tmp_path]
     with lab.inside("client0"):
         silent = socket.socket(type=socket.SOCK_DGRAM)
     silent.bind(("127.0.0.9", 53))
     silent.settimeout(60)
-    with silent, client(lab, tmp_path, *own_files), \
+    with silent, client(lab, tmp_path, *own_files(tmp_path)), \
             ask(lab, b"CONNECT dead.bank.example:8000 HTTP/1.1") as waiting:
         while b"dead" not in silent.recv(512):
             pass

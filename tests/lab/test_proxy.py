@@ -122,6 +122,15 @@ def test_so_is_none_at_all_once_the_program_has_had_a_first_byte(lab, server) ->
         assert read_all(program).startswith(b"HTTP/1.1 520 ")
 
 
+def test_so_is_a_reset_after_an_interim_answer_that_became_a_100(lab: Lab) -> None:
+    with forwarded(lab, "POST {} HTTP/1.1\r\nContent-Length: 0\r\n\r\n") as (program, site):
+        site.sendall(b"HTTP/1.1 102 Processing\r\n\r\n")
+        assert program.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        site.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        site.close()
+        assert program.recv(100).startswith(b"HTTP/1.1 520 ")
+
+
 def test_a_redirection_ends_though_its_program_has_given_the_upload_up(lab: Lab) -> None:
     head = b"HTTP/1.1 303 See\r\nContent-Length: 0\r\n%s\r\n"
     with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 9\r\n\r\n") as (program, site):

@@ -57,7 +57,8 @@ void DirectStream::try_next(Ending otherwise) {
     const bool was_reset =
         error == asio::error::connection_reset || error == asio::error::broken_pipe;
     if ((error && !was_reset) || !socket().is_open()) {
-      try_next(error == asio::error::connection_refused ? Ending::kRefused : Ending::kUnreachable);
+      was_refused_ |= error == asio::error::connection_refused;
+      try_next(was_refused_ ? Ending::kRefused : Ending::kUnreachable);
       return;
     }
     site_.emplace(handle_of(socket()));

@@ -46,6 +46,8 @@ class DirectStream : public ServedSocket {
   Notify notify_;
   Descriptors::Permit permit_;
   Addresses untried_;
+  // The site's own word at one address outweighs silence at the others.
+  bool was_refused_ = false;
   // Once it has connected.
   std::optional<ProgramSocket> site_;
   tunnel::Loopback tunnel_;

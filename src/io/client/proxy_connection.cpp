@@ -243,8 +243,10 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
     answer(http.read_answer(bytes));
     router.consume(*stream_, bytes.size());
   }
-  answer(router.ending(*stream_) == Ending::kFinished ? http.read_end(sent_ahead_ > 0)
-                                                      : http.read_answer({}));
+  answer(http.read_answer({}));
+  if (const auto ending = router.ending(*stream_)) {
+    answer(ending == Ending::kFinished ? http.read_end(sent_ahead_ > 0) : http.read_reset());
+  }
   if (http.may_wait_in_vain() && !program_.readable()) {
     upload_due_ = std::min(upload_due_, now() + kLongestUploadPause);
     now() >= upload_due_ ? answer(http.stop_waiting()) : wake_by(upload_due_);
