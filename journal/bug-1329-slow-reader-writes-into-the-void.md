@@ -10,6 +10,13 @@
 
 **Cost.** A slow reader that writes, as HTTP/2 does, loses what the client still held for it after a crash.
 
-**Not fixed** for a site's reset. A site that has sent all and closed answers a slow reader's next window update with a reset, and the same rule would cut that download, which plain TCP completes. That is from reading, and was not tried.
+**Not fixed** for a site's reset. A site that has sent all and closed answers a slow reader's next window update with a reset, and the same rule would cut that download, which plain TCP completes. In the lab, once each, with a reader of 16 KB/s:
+
+| The site | Plain TCP | The proxy |
+|---|---|---|
+| Offers 3 MB, and resets after 10 s | A write fails at 10 s, and 248 KB are read | No write has failed at 100 s, and 1.6 MB are read so far |
+| Sends 800 KB, and closes once they are acknowledged | All are read | All are read |
+
+TCP fails a write only by a reset, which also drops all that the proxy has yet to pass on. So the first row can be mended only by losing bytes that came before the error, and the client cannot tell it from the second: both reach it as *failing*, and then code 1. That would take a new notice.
 
 **Tests.** `Player.DoesNotGoOnWritingToALostTunnel`. `Player.NorToASiteThatHasReset` is expected to fail.

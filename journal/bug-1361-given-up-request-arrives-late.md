@@ -13,4 +13,9 @@ A relay with a gap ignores the notice, since it has acknowledged the bytes beyon
 
 **Why it was undone.** A close does not say whether its program still wants its bytes to arrive. The guess lost wanted ones in silence (bugs [1612](bug-1612-wanted-writes-are-withdrawn.md) and 1615), which is worse than a late request that plain TCP also brings for 100 s.
 
+**Plain TCP,** in the lab, once each: the request arrived after outages of 30 and 60 s, and not after 90 or 150 s. So the proxy does worse only in outages of over a minute.
+
+**Why no rule can do both.** A program that gives a request up writes, waits and closes. So does one that logs a line. The proxy gets the same bytes and the same FIN from both, at the same times, and must drop the one's and deliver the other's.
+Where the proxy itself gives the error, it does withdraw the request ([bug 1780](bug-1780-a-request-arrives-after-its-error.md)).
+
 **Test,** expected to fail: `AbandonedUploads.ARequestThatWasGivenUp*`.

@@ -12,6 +12,7 @@
 **Cause.** Such a program hears of an error only while it is blocked in writing. The tunnel and two more sockets hold more than one connection does, so it gets to its end sooner.
 
 **Not fixed,** and nothing was built. Smaller buffers would narrow the range and not close it, since a proxy's kernel acknowledges bytes that it has not passed on. They would also starve uploads, whose visits must be ordered seconds ahead.
+In the lab a program wrote 0.4 MB to a server that read nothing before it blocked, and 11.8 MB through the proxy. To a socket on its own machine that had a buffer of 4 KB and was never read, it wrote 2.0 MB, which its own kernel held. So no proxy on that machine can match plain TCP.
 The destination never takes such an upload for whole.
 
 **Test.** `StreamEndTest.ASenderGetsNoFurtherAheadOfItsReaderThanOnPlainTcp` is expected to fail.

@@ -9,10 +9,12 @@ The relay took an upload that was not backed up for one whose program still wait
 |---|---|---|
 | Each end, its limit on streams | *places* | The client, whether a stream waits |
 | The client, that a program has gone | *gone* | The relay, which upload gives way |
-| The client, that a request was given up | *left* | The relay, whether it can be dropped |
+| The client, that a program has had its error | *left* | The relay, whether the rest of its upload can be dropped |
 | The relay, that its way out is dead | *stranded* | The client, whether anyone is there to get an error |
 | The relay, what it lacks | Two codes | The client, whether to try another |
 | The client, how much of a bundle it has | A mark | The relay, where to go on |
+
+**Where neither end knows, no byte is dropped.** The client once sent *left* for a request that seemed to have been given up. That was a guess too, and lost wanted bytes (bugs 1612 and 1615). It now cuts and withdraws a stream only if its program is surely there to see the error, whether the relay is stranded or out of reach (bugs 1611 and 1780).
 
 | Considered, on paper | Why not |
 |---|---|
