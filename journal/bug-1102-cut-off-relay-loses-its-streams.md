@@ -15,5 +15,6 @@
 The uploads of programs that have closed are now kept ([bug 1367](bug-1367-cut-off-relay-loses-closed-uploads.md)), on every system (bug 1611). Under Wine, in a cut of 10 s, three closed uploads of up to 4.7 MB lost every byte before that fix, and none after it.
 
 A program that writes, is reset, and closes later with no further call never sees its error. Only as much of its upload arrives as the flows of the farewell carry. It cannot be told from a program whose first request awaits an answer, and which must have its error.
+The same holds behind a forwarder on the client's machine that turns a close into a half-close, as ssh does. That is from reading.
 
 **Test.** `ClientTest.AStreamOutlivesARelayThatWasOnlyCutOff` is expected to fail.

@@ -12,4 +12,6 @@ In the lab, a blocked, a half-closed and an idle program had their errors after 
 **Left.** Only `sock_diag` shows a close behind unread bytes. So on Windows, or from another machine, a program that is blocked, or has half-closed with bytes still to go, waits as before. So does one of a 0.5.0 client.
 Since the fix of bug 1611 the same programs wait when their relay loses power. Only reading such a program to its end would show whether it has closed, and that would let a blocked one finish and report success.
 
+**Plain TCP** does no better. In the lab a blocked upload whose packets were dropped had no error after 1,000 s.
+
 **Tests.** `Stranded.*` and `BlockedUpload.*`. `Stranded.SoDoesOneElsewhereThatIsBlocked` and `AbandonedUploads.AProgramThatOnlyMayHaveClosed*` are expected to fail.

@@ -307,8 +307,9 @@ std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& e
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
   // A program that reads its error may ask again, so its request must not arrive once the relay is
-  // back. One that has only ever written may close without seeing the error.
-  const bool reads = stream.unanswered || program.has_finished();
+  // back. One that has only ever written may close without seeing the error, and one that has
+  // half-closed may be a forwarder, such as ssh, whose own program has closed.
+  const bool reads = stream.unanswered && !program.has_finished();
   if (ending && stream.failure == tunnel::Ending::kTunnelLost && reads &&
       end.can_be_told(program)) {
     stream.tunnel().withdraw(stream.id());

@@ -212,9 +212,10 @@ TEST_F(AbandonedUploads, ARequestWhoseProgramGotTheErrorDoesNotArriveBesideItsRe
 TEST_F(AbandonedUploads, NorIfAnotherProgramsUploadKeepsItsTunnel) {
   const StreamId id = open();
   const StreamId left = open();
+  client_.consume(id, 0);
   world_.pause_relay(10s);
   client_.write(id, as_bytes("order"), world_.now());
-  uploads_[id].first.waits = true;
+  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
   client_.write(left, as_bytes("upload"), world_.now());
   close(left);
   ASSERT_TRUE(world_.run(5s, [&] { return !uploads_.contains(id); }));
@@ -227,6 +228,16 @@ TEST_F(AbandonedUploads, NothingIsWithdrawnOfAProgramThatHasOnlyWritten) {
   world_.pause_relay(10s);
   client_.write(id, as_bytes("line"), world_.now());
   uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
+  world_.run(2min);
+  EXPECT_EQ(delivered_, "line");
+}
+
+TEST_F(AbandonedUploads, NorOfAForwarderThatHasHalfClosed) {
+  const StreamId id = open();
+  client_.consume(id, 0);
+  world_.pause_relay(10s);
+  client_.write(id, as_bytes("line"), world_.now());
+  uploads_[id].first.waits = true;
   world_.run(2min);
   EXPECT_EQ(delivered_, "line");
 }
