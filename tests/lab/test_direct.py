@@ -127,7 +127,7 @@ def test_a_refusal_outweighs_a_later_address_that_is_unreachable(lab, tmp_path):
     (tmp_path / "resolv.conf").write_text("")
     with client(lab, tmp_path, *own_files(tmp_path), "env", "RESOLV_MULTI=on"):
         with lab.inside("client0"):
-            program = socket.create_connection(PROXY, 60)
+            program = socket.create_connection(DIRECT_PROXY, 60)
         with program:
             program.sendall(b"\5\1\0\5\1\0\3\14bank.example\0\1")
             assert read(program)[0][3] == 5
