@@ -235,10 +235,12 @@ struct Opening {
     const auto is_full = [&] {
       return std::ssize(window.segments) >= tcp::LossReaction::kLeastWindow;
     };
+    asked = now();
     caller.write(hello);
     window = caller.await(hold);
     if (!is_full()) {
       earlier_segments = static_cast<int>(window.segments.size());
+      asked = now();
       caller.write(answer_to(tls, caller.take(window)));
       window = caller.await(hold);
     }
@@ -249,6 +251,8 @@ struct Opening {
 
   Caller caller;
   Duration round_trip{};
+  // The site sent the window no sooner.
+  Instant asked;
   Caller::Flight window;
   // Of a HelloRetryRequest. Each has widened the window.
   int earlier_segments = 0;
@@ -317,6 +321,10 @@ void require_prompt_repeat(const Site& site, Duration hold) {
   opening.caller.report_loss(opening.window, 1, 1 + kUsualReports);
   if (!opening.caller.await(hold).segments.contains(opening.window.segments.begin()->first)) {
     throw Spoiled("it has no SACK, and remembers reordering on the way from here");
+  }
+  // All this takes two of its round trips, and after three its timer repeats the segment anyway.
+  if (2 * (now() - opening.asked) > 5 * opening.round_trip) {
+    throw Spoiled("it has no SACK, and a stall hid why it repeated a segment");
   }
 }
 
