@@ -135,13 +135,9 @@ Candidate* least(auto& all, auto eligible, auto rank) {
   return best;
 }
 
-// As bundles give them. A later version of a program has another hello, and the same visits.
-bool are_other_programs(const std::string& one, const std::string& other) {
-  const auto manner = [](const std::string& text) {
-    const tls::Persona persona = tls::load_persona(text);
-    return std::pair(persona.is_browser(), persona.http2_settings);
-  };
-  return !one.empty() && one != other && manner(one) != manner(other);
+// A later version of a program has another hello, and the same visits.
+bool are_other_programs(const tls::Persona& one, const tls::Persona& other) {
+  return one.is_browser() != other.is_browser() || one.http2_settings != other.http2_settings;
 }
 
 }  // namespace
@@ -162,8 +158,13 @@ void Candidates::set_bundled(const config::Bundle& bundle) {
   if (fresh.empty() && bundle.opt_outs.empty()) {
     throw Error("the bundle lists no decoy");
   }
-  const bool is_other_program = are_other_programs(persona_, bundle.persona);
-  persona_ = bundle.persona;
+  auto persona =
+      bundle.persona.empty() ? std::nullopt : std::optional(tls::load_persona(bundle.persona));
+  is_persona_played_ = persona && std::ranges::all_of(fresh, [&](const Candidate& each) {
+                         return cover::suits(cover::Profile::parse(each.listing.profile), *persona);
+                       });
+  const bool is_other_program = persona_ && persona && are_other_programs(*persona_, *persona);
+  persona_ = std::move(persona);
   replace(std::move(fresh), true);
   if (is_other_program) {
     forget_other_starters();
@@ -235,10 +236,23 @@ void Candidates::set_starter(Candidate& candidate, ByteView starter) {
 }
 
 // One program's visits must not follow another's hello, even if they are the only way in.
+std::optional<const tls::Persona*> Candidates::persona_for(const cover::Profile& visits) const {
+  if (!persona_ || !is_persona_played_ || cover::suits(visits, *persona_)) {
+    return nullptr;
+  }
+  for (const char* name : {"chromium", "libcurl"}) {
+    if (const tls::Persona* own = tls::builtin_persona(name); cover::suits(visits, *own)) {
+      return own;
+    }
+  }
+  return std::nullopt;
+}
+
+// The catalogue's stay if they can keep their own hello: they may be the only way to newer ones.
 void Candidates::forget_other_starters() {
   std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; });
   for (auto& [name, each] : all_) {
-    if (!each.in_bundle) {
+    if (!each.in_bundle && !is_persona_played_) {
       each.listing.profile.clear();
       each.is_member = false;
     }

@@ -5,6 +5,7 @@
 #include "client/outcome_log.hpp"
 #include "config/bundle.hpp"
 #include "config/catalogue.hpp"
+#include "cover/manner.hpp"
 #include "crypto/random.hpp"
 
 namespace refract::client {
@@ -105,6 +106,9 @@ class Candidates {
   bool forget_withdrawn();
   // It is no member afterwards, and is gone if the starter shows that it has opted out.
   void set_starter(Candidate& candidate, ByteView starter);
+  // Whose hello goes before these visits: null for the bundle's persona, and a built-in one if they
+  // are from before or after a change of persona. Nothing if they cannot be played.
+  [[nodiscard]] std::optional<const tls::Persona*> persona_for(const cover::Profile& visits) const;
 
   std::map<std::string, Candidate, std::less<>>& by_name() { return all_; }
   [[nodiscard]] const std::map<std::string, Candidate, std::less<>>& by_name() const {
@@ -137,7 +141,9 @@ class Candidates {
   uint64_t place_;
   std::map<std::string, Candidate, std::less<>> all_;
   std::vector<config::OptOut> opt_outs_;
-  std::string persona_;
+  std::optional<tls::Persona> persona_;
+  // Each starter of the bundle suits it. Stations of 0.5.0 did not always see to that.
+  bool is_persona_played_ = false;
 };
 
 }  // namespace refract::client

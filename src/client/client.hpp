@@ -29,7 +29,8 @@ class Client : private Flow::Listener {
 
   // The decoys in use, of which profiles from an earlier run are welcome.
   [[nodiscard]] const Decoys& decoys() const { return decoys_.decoys(); }
-  [[nodiscard]] const tls::Persona& persona() const { return flows_.station().persona; }
+  // For Host::connect() to ask.
+  [[nodiscard]] bool connects_as_browser() const { return flows_.connects_as_browser(); }
   // Which decoys work from this network, if that has changed. It is worth storing.
   std::optional<Bytes> poll_learned() { return decoys_.poll_learned(); }
   // As much as has come of a newer bundle, if that has changed. It is worth storing too.

@@ -8,6 +8,7 @@
 #include "client/ban_watch.hpp"
 #include "client/deck.hpp"
 #include "config/bundle.hpp"
+#include "tls/persona.hpp"
 #include "tls/ticket.hpp"
 #include "tunnel/horizon.hpp"
 
@@ -71,6 +72,8 @@ class Decoy {
   [[nodiscard]] bool only_failed() const { return !worked_ && standing_.has_failed(); }
   [[nodiscard]] Instant rests_until() const { return standing_.rests_until; }
 
+  // Whose visits it holds, if not the bundle's persona's.
+  const tls::Persona* persona = nullptr;
   // The number of the last flow to it, among all the client's flows.
   uint64_t last_flow = 0;
   // When a relay's record last came by it.

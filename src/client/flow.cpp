@@ -94,7 +94,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
   context_.host.connect(socket_, decoy_->endpoint());
   // The hello is made while the SYN is under way, so that it is never later than a real one.
   tls_.emplace(
-      station_->persona, station_->roots,
+      station_->persona_at(*decoy_), station_->roots,
       tls::ClientOptions{.server_name = decoy_->name(),
                          .random = tag_.random,
                          .session_id = tag_.session_id,
@@ -116,8 +116,8 @@ void Flow::handle_connected(Instant now) {
 // How a program reads shows in the window that its kernel advertises. It fills a buffer, or takes
 // a header and then its body.
 size_t Flow::read_size() const {
-  if (station_->persona.read_buffer > 0) {
-    return station_->persona.read_buffer;
+  if (station_->persona_at(*decoy_).read_buffer > 0) {
+    return station_->persona_at(*decoy_).read_buffer;
   }
   const ByteView partial = splitter_.partial();
   const auto header = tls::RecordHeader::parse(partial);
@@ -136,7 +136,7 @@ std::optional<Instant> Flow::busy_until() const {
 Duration Flow::draw_wake_up() {
   constexpr size_t kOverTwoSegments = 3000;
   // A browser's one thread serves all its sockets. libcurl's waits for this one, and wakes at once.
-  const bool is_browser = station_->persona.is_browser();
+  const bool is_browser = station_->persona_at(*decoy_).is_browser();
   if (!visitor_ || !is_browser) {
     return 0ns;
   }
@@ -159,7 +159,8 @@ void Flow::handle_data(ByteView bytes, Instant now) {
   while (!ended_) {
     const auto record = splitter_.next(bytes, [&](const tls::RecordHeader& header) {
       return tls_ ? tls_->awaits_body(header)
-                  : !tls::judge_keyed_header(station_->persona.is_boringssl(), header, false);
+                  : !tls::judge_keyed_header(station_->persona_at(*decoy_).is_boringssl(), header,
+                                             false);
     });
     if (!record) {
       break;
@@ -437,7 +438,7 @@ void Flow::play(Instant now) {
 // libcurl refills its buffer only when the socket is writable, which ends before the socket is
 // full. So it stalls between records, and its kernel may send the last one's end by itself.
 void Flow::pause_upload() {
-  const size_t records = station_->persona.upload_records;
+  const size_t records = station_->persona_at(*decoy_).upload_records;
   if (records > 0 && full_records_ > 0 && full_records_ % records == 0 && !blocked_ && !ended_) {
     blocked_ = !context_.host.is_writable(socket_);
   }

@@ -17,6 +17,10 @@ struct Station {
   crypto::Key relay_public{};
   tls::Persona persona;
   tls::TrustStore roots;
+
+  [[nodiscard]] const tls::Persona& persona_at(const Decoy& decoy) const {
+    return decoy.persona != nullptr ? *decoy.persona : persona;
+  }
 };
 
 // Opens the tickets that a flow's gate silenced. They come later, through the tunnel.

@@ -73,6 +73,7 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
     trials_until_[sender] = std::max(trials_until_[sender], now) + time;
   }
   const SocketId socket = decoy->last_flow = next_socket_++;
+  connects_as_browser_ = station_->persona_at(*decoy).is_browser();
   flows_[socket] = std::make_unique<Flow>(socket, context_, station_, decoy, std::move(card),
                                           std::move(session), tag, now);
   settle(socket);

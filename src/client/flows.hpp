@@ -22,6 +22,8 @@ class Flows {
 
   void set_station(std::shared_ptr<const Station> station) { station_ = std::move(station); }
   [[nodiscard]] const Station& station() const { return *station_; }
+  // Of the latest flow, already when it connects.
+  [[nodiscard]] bool connects_as_browser() const { return connects_as_browser_; }
 
   // With no `session` the flow asks for a new tunnel.
   void start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
@@ -70,6 +72,7 @@ class Flows {
   // By then the link will have carried the visits to decoys that are not counted on.
   cover::PerSide<Instant> trials_until_;
   SocketId next_socket_ = 1;
+  bool connects_as_browser_ = false;
   Instant next_timer_ = kNever;
   Instant last_started_{};
   uint64_t budget_ = UINT64_MAX;

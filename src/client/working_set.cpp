@@ -90,7 +90,8 @@ void WorkingSet::drop_unlisted() {
       const auto found = candidates_.by_name().find(member->name());
       if (found == candidates_.by_name().end() ||
           found->second.endpoints() != member->endpoints() ||
-          found->second.listing.profile != member->listing().profile) {
+          found->second.listing.profile != member->listing().profile ||
+          candidates_.persona_for(member->profile()) != member->persona) {
         return true;
       }
       found->second.kind = static_cast<Kind>(kind);
@@ -130,7 +131,8 @@ const Decoy* WorkingSet::use_profile(ByteView stored,
       profile = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
     }
     const auto found = candidates_.by_name().find(profile->host);
-    if (found == candidates_.by_name().end()) {
+    const auto persona = candidates_.persona_for(*profile);
+    if (found == candidates_.by_name().end() || !persona) {
       return nullptr;
     }
     Candidate& candidate = found->second;
@@ -143,7 +145,8 @@ const Decoy* WorkingSet::use_profile(ByteView stored,
     const Decoys& members = group_of(candidate.kind).members;
     const auto member = std::ranges::find(members, profile->host, &Decoy::name);
     // A starter that was asked for twice must not take the whole profile's place.
-    if (member == members.end() || std::ranges::equal(stored, candidate.listing.profile)) {
+    if (member == members.end() || *persona != (*member)->persona ||
+        std::ranges::equal(stored, candidate.listing.profile)) {
       return nullptr;
     }
     (*member)->set_profile(std::move(profile));
@@ -156,7 +159,8 @@ const Decoy* WorkingSet::use_profile(ByteView stored,
 const Decoy* WorkingSet::use_share(ByteView stored, cover::ShareKind kind, Instant now) try {
   auto share = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
   const auto member = std::ranges::find(offered_, share->host, &Decoy::name);
-  if (member == offered_.end()) {
+  // A share can overtake the bundle that changes the persona.
+  if (member == offered_.end() || candidates_.persona_for(*share) != (*member)->persona) {
     return nullptr;
   }
   (*member)->take_share(std::move(share), kind, now);
@@ -419,11 +423,16 @@ bool WorkingSet::admit(Candidate& candidate, Instant now) {
   const bool likely =
       candidate.failures == 0 && (candidate.round_trip || candidates_.hope() > 0.5F);
   try {
-    group_of(candidate.kind)
-        .members.push_back(std::make_shared<Decoy>(next_id_++, candidate.listing, random_.fork(),
-                                                   likely, candidate.withdrawn_endpoints));
+    auto member = std::make_shared<Decoy>(next_id_++, candidate.listing, random_.fork(), likely,
+                                          candidate.withdrawn_endpoints);
+    const auto persona = candidates_.persona_for(member->profile());
+    if (!persona) {
+      throw Error("no persona suits it");
+    }
+    member->persona = *persona;
+    group_of(candidate.kind).members.push_back(std::move(member));
   } catch (const Error&) {
-    // It was damaged on the disk.
+    // Or it was damaged on the disk.
     candidate.listing.profile = Bytes();
     return false;
   }

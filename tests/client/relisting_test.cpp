@@ -400,6 +400,60 @@ TEST_P(Relisting, ACataloguesStarterIsFetchedAgainForAnotherPersona) {
   EXPECT_EQ(decoys_->poll_wanted_starter(), kHost);
 }
 
+Bytes as_a_browsers(ByteView stored) {
+  cover::Profile profile = cover::Profile::parse(stored);
+  for (std::string& text : profile.texts) {
+    text += text.starts_with("GET ") || text.starts_with("POST ") ? "" : "\nSec-Fetch-Mode: cors";
+  }
+  return profile.store();
+}
+
+void change_to_chromium(config::Bundle& bundle) {
+  bundle.persona = "chromium";
+  for (config::Bundle::Decoy& decoy : bundle.decoys) {
+    decoy.profile = as_a_browsers(decoy.profile);
+  }
+}
+
+TEST_P(Relisting, ACataloguesStarterKeepsItsPersonaUntilItIsFetchedAgain) {
+  bundle_.persona = "libcurl";
+  restart();
+  work_from_the_catalogue();
+  const config::Bundle former = bundle_;
+  change_to_chromium(bundle_);
+  for (const auto& before : {std::optional(former), std::optional<config::Bundle>()}) {
+    restart(before);
+    ASSERT_TRUE(member());
+    EXPECT_EQ(member()->persona, tls::builtin_persona("libcurl"));
+  }
+  const Bytes newer = as_a_browsers(old_);
+  list(newer);
+  EXPECT_EQ(decoys_->use_profile(newer), nullptr);
+  EXPECT_EQ(decoys_->poll_wanted_starter(), kHost);
+  receive(starter_of(newer));
+  ASSERT_TRUE(member());
+  EXPECT_EQ(member()->persona, nullptr);
+}
+
+TEST_P(Relisting, ItKeepsItAlsoIfTheBundleComesThroughTheTunnel) {
+  bundle_.persona = "libcurl";
+  restart();
+  work_from_the_catalogue();
+  change_to_chromium(bundle_);
+  decoys_->adopt(bundle_);
+  decoys_->review(now_);
+  ASSERT_TRUE(member());
+  EXPECT_EQ(member()->persona, tls::builtin_persona("libcurl"));
+}
+
+TEST_P(Relisting, VisitsThatOvertakeTheirPersonasBundleAreNotPlayed) {
+  bundle_.persona = "libcurl";
+  work_from_the_bundle();
+  EXPECT_EQ(decoys_->use_profile(as_a_browsers(old_)), nullptr);
+  EXPECT_EQ(decoys_->use_share(as_a_browsers(old_), cover::ShareKind::kLasting, now_), nullptr);
+  EXPECT_NE(decoys_->use_share(old_, cover::ShareKind::kLasting, now_), nullptr);
+}
+
 TEST_P(Relisting, AFormerBundleThatCannotBeUsedIsPassedOver) {
   work_from_the_catalogue();
   list(old_);

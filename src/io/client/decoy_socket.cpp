@@ -79,7 +79,7 @@ void DecoySocket::connect(std::span<const IpAddress> sources,
   const auto source = std::ranges::find(sources, decoy_.address.is_v4(), &IpAddress::is_v4);
   std::error_code cannot_open;
   socket_.open(to_asio(decoy_).protocol(), cannot_open);
-  if (!cannot_open && loop_.core().persona().is_browser()) {
+  if (!cannot_open && loop_.core().connects_as_browser()) {
     os::prepare_as_browser(handle_of(socket_));
   }
   // Unbound, a flow of the other family could leave by a link that the user means to avoid.
