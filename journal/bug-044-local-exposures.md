@@ -32,3 +32,5 @@ Paths that scripts put together are never found, so the operator can name paths 
 | A secret path in a profile that was listed earlier | Every user, and so the censor, has fetched it. Nothing can call it back. `profile probe` and `decoy add` stop its further use. |
 | A revoked certificate passes | Neither persona's program asks a responder, so a client that did would stand out. Chromium has a pushed list, which a bundle could carry. That was not tried. |
 | A phone's password and site names cross the LAN in the clear | A phone's proxy setting speaks plain HTTP or SOCKS, and sends both before the client can say anything. |
+
+`TrustStore.ARevokedCertificateIsRefused`, which puts such a list among the roots, is expected to fail.

@@ -14,3 +14,4 @@ The second needs a station whose first state was made from a folder older than t
 **Cost.** `recover` no longer allows for a survey of 0.3.0 that ran on through an upgrade and changed no site of the bundle. The guide's first step ends every survey.
 
 **Tests.** `test_an_opt_out_that_reached_only_a_tap_outlives_its_branch`, `test_recover_keeps_an_unsent_opt_out_of_a_backup_of_030`, `test_recover_keeps_the_profiles_of_a_bundle_that_no_node_got`.
+What is left shows in `test_an_unsent_opt_out_of_030_is_kept_though_the_site_has_a_newer_profile`, which is expected to fail.

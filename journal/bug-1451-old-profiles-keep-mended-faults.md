@@ -13,3 +13,4 @@ It unlists one whose TCP is no longer its profile's.
 A probe that loses the first keep-alive on all its connections sees exactly what a server with a longer timer sends.
 
 **Tests.** `test_a_site_that_was_listed_by_hand_is_checked_too`, `test_a_profile_of_an_earlier_learner_is_learned_again`.
+What is left shows in `test_a_profile_that_was_listed_by_hand_keeps_no_wrong_timer`, which is expected to fail.

@@ -11,3 +11,4 @@
 **Left.** A maintenance notice at a site's first survey, or one of over three days, is learned. It gives the same answers as a site of one page, so no survey can tell. The first survey after its end learns the site again.
 
 **Test.** `test_a_site_that_fails_for_a_week_is_unlisted`.
+What is left shows in `test_a_notice_at_a_sites_first_survey_is_not_learned`, which is expected to fail.

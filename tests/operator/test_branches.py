@@ -188,6 +188,23 @@ def test_a_gap_among_another_branchs_ids_drops_no_tap(ctl: Operator) -> None:
     assert '"east"' in (ctl.root / "relay0/fleet.toml").read_text()
 
 
+def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    ctl.fleet.write_text(ctl.fleet.read_text() + RELAY.format(30, 31))
+    ctl("apply")
+    ctl("relay", "remove", "spare")
+    forget_revocations(ctl, "tap0", "relay0")
+    ctl.restore()
+    ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
+    with ctl.not_reaching("tap0", "relay0"):
+        ctl("export", "east", ctl.root / "east")
+    # Both fail for want of its answer.
+    ctl.run("recover", "--from=relay0")
+    ctl.run("apply")
+    assert '"east"' in (ctl.root / "relay0/fleet.toml").read_text()
+
+
 def test_a_backup_shows_what_a_branch_that_noted_nothing_has_revoked(ctl: Operator) -> None:
     ctl("apply")
     ctl("stop")

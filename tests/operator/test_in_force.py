@@ -1,8 +1,10 @@
 """However a change is made, it is judged by how it differs from what is in force."""
 
+import fcntl
 import os
 import re
 import shutil
+import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -57,6 +59,31 @@ def test_an_edit_does_not_drop_a_relay_that_may_have_streams(ctl: Operator, rela
         (ctl.folder / "keys/node-relay0.key").unlink()
     ctl.fleet.write_text(re.sub(r"\[\[relay\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
     assert "relay0 is in use" in ctl("apply", ok=False)
+
+
+def test_an_edit_does_not_drop_a_relay_that_is_not_heard(ctl: Operator) -> None:
+    ctl("apply")
+    chain = "type filter hook input priority 0; ip daddr 198.19.128.1 tcp dport 7300 drop;"
+    subprocess.run(["nsenter", f"--net=/proc/{ctl.host.pid}/ns/net", "nft", "-f", "-"], check=True,
+                   input=f"table ip gone {{ chain in {{ {chain} }}; }}", text=True)
+    ctl.fleet.write_text(re.sub(r"\[\[relay\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
+    assert "relay0 is in use" in ctl("apply", ok=False)
+
+
+def test_no_change_is_made_beside_a_recorder_of_an_earlier_release(ctl: Operator) -> None:
+    ctl("apply")
+    with (ctl.folder / ".recorder").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        assert "of an earlier release is running" in ctl("apply", ok=False)
+        ctl("stop")
+    ctl("apply")
+
+
+def test_a_spare_follows_its_hosts_egress_addresses(ctl: Operator) -> None:
+    ctl("set", "relay0", "egress_addresses", "198.19.129.1")
+    ctl("relay", "add", "spare", "--address=198.19.128.1", "--port=7400", "--draining")
+    ctl("set", "relay0", "egress_addresses", "198.19.128.1")
+    assert tomllib.loads(ctl.fleet.read_text())["relay"][1]["egress_addresses"] == "198.19.128.1"
 
 
 def test_a_command_does_not_overwrite_an_edit_that_is_saved_meanwhile(ctl: Operator) -> None:

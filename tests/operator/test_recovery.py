@@ -8,6 +8,7 @@ import pytest
 
 from running_station import list_anew
 from test_earlier_profiles import earlier_on_relay
+from test_refractctl import padded
 
 
 def test_a_backup_with_no_state_that_is_unpacked_over_the_folder_sends_nothing(ctl):
@@ -290,3 +291,29 @@ def test_recover_keeps_a_copy_of_a_profile_that_it_replaces(ctl) -> None:
     profile.write_text("learned again")
     ctl("recover")
     assert profile.with_suffix(".profile.old").read_text() == "learned again"
+
+
+def test_a_restored_folder_surveys_no_site_before_it_is_recovered(ctl) -> None:
+    ctl("apply")
+    ctl.back_up()
+    name = ctl.decoys()[0]["name"]
+    ctl("decoy", "opt-out", name)
+    ctl.restore()
+    said = ctl("decoy", "survey", ok=False)
+    assert "refractctl recover" in said and "Surveying" not in said
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1450")
+def test_an_unsent_opt_out_of_030_is_kept_though_the_site_has_a_newer_profile(ctl) -> None:
+    decoy = ctl.decoys()[0]
+    name, backup = decoy["name"], ctl.back_up()
+    for file in (backup / "fleet.toml", backup / ".fleet.sent"):
+        file.write_text(file.read_text().replace(f'"{name}"\n', f'"{name}"\nopted_out = true\n'))
+    ctl("apply")
+    (ctl.folder / "newer").write_bytes(padded(ctl.folder / decoy["profile"], 1))
+    ctl("set", name, "profile", "newer")
+    ctl.restore()
+    ctl("recover")
+    ctl("apply")
+    if name in ctl.handed_out():
+        pytest.fail("the opt-out is lost")

@@ -176,3 +176,25 @@ def test_a_node_that_cannot_write_takes_a_stop(ctl: Operator, node: str, order: 
     (ctl.root / node).chmod(0o755)
     wait_until(lambda: setting in (ctl.root / node / "fleet.toml").read_text(), "the stored order")
     ctl("apply")
+
+
+@pytest.mark.parametrize("node", ["tap0", "relay0"])
+def test_a_node_that_has_missed_a_file_for_want_of_room_takes_a_drain(ctl: Operator,
+                                                                      node: str) -> None:
+    ctl("key", "retire")
+    ctl("apply")
+    (ctl.root / node).chmod(0o555)
+    ctl("key", "rotate", ok=False)
+    assert f"{node} is idle" in ctl("drain", node, ok=False)
+    assert "draining" in ctl.states()
+    (ctl.root / node).chmod(0o755)
+    ctl("apply")
+    assert (ctl.root / node / "fleet.toml").read_text() == ctl.fleet.read_text()
+
+
+def test_a_node_deletes_a_retired_key_once_it_has_room(ctl: Operator) -> None:
+    ctl("apply")
+    (ctl.root / "tap0").chmod(0o555)
+    assert "tap0 has not stored the order" in ctl("key", "retire", ok=False)
+    (ctl.root / "tap0").chmod(0o755)
+    wait_until(lambda: len(list(ctl.root.glob("tap0/keys/tag-*"))) == 1, "the key's deletion")

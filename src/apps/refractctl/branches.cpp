@@ -25,43 +25,54 @@ const char* kind_of(const config::Fleet& fleet, const Node& node) {
   return fleet.is_relay(node) ? "relay" : "tap";
 }
 
-// A guess is enough to keep a node out, but not to drop a tap that the chosen nodes list.
+// A guess is enough to keep a node out. It is not enough to drop a tap that the chosen nodes list,
+// or one that was added when removals were noted already.
 void note_removals(const std::vector<OtherBranch>& all, const Trunk& trunk, Found& found) {
   State& state = found.state;
   const config::Fleet chosen = found.fleet();
-  std::set<std::string> doubted;
-  std::vector<Node> listed;
-  for (const OtherBranch& branch : all) {
-    std::ranges::copy(branch.fleet().nodes(), std::back_inserter(listed));
-  }
+  std::vector<std::tuple<Node, bool, const State*>> listed;
   for (const OtherBranch& branch : all) {
     state.last_id = std::max(state.last_id, branch.state.last_id);
     state.revoked.nodes.insert(branch.state.revoked.nodes.begin(),
                                branch.state.revoked.nodes.end());
     const config::Fleet fleet = branch.fleet();
-    for (const Node& node : listed) {
+    for (const Node& node : fleet.nodes()) {
+      listed.emplace_back(node, !fleet.is_relay(node), &branch.state);
+    }
+  }
+  std::set<std::pair<std::string, unsigned>> doubted;
+  for (const OtherBranch& branch : all) {
+    const config::Fleet fleet = branch.fleet();
+    for (const auto& [node, is_tap, lister] : listed) {
       if (state.revoked.has(node) || !has_gap_for(branch.state, fleet, node)) {
         continue;
       }
-      const auto is_it = [&](const Node& tap) {
-        return tap.name == node.name && tap.id == node.id;
-      };
+      const bool is_chosen = std::ranges::any_of(
+          chosen.taps, [&](const Node& tap) { return tap.name == node.name && tap.id == node.id; });
       const auto gave_its_id = [&](const State& shared) {
-        return node.id <= shared.last_id && branch.state.follows(shared.id);
+        return node.id <= shared.last_id && branch.state.follows(shared.id) &&
+               lister->follows(shared.id);
       };
-      if (std::ranges::any_of(chosen.taps, is_it) && std::ranges::none_of(trunk, gave_its_id)) {
-        doubted.insert(node.name);
-      } else {
+      const bool is_doubted = is_tap && std::ranges::none_of(trunk, gave_its_id);
+      if (is_doubted) {
+        doubted.emplace(node.name, node.id);
+      }
+      if (!is_doubted || (!is_chosen && node.id <= lister->revoked.last_unnoted_id)) {
         state.revoked.nodes.emplace(node.name, node.id);
       }
     }
   }
-  for (const Node& tap : chosen.taps) {
-    if (doubted.contains(tap.name) && !state.revoked.has(tap)) {
+  for (const auto& tap : doubted) {
+    if (state.revoked.nodes.contains(tap)) {
+      fmt::print(stderr,
+                 "warning: {0} is left out, since another branch removed a node with its id; if "
+                 "{0} is in use, add it again before you apply.\n",
+                 tap.first);
+    } else {
       fmt::print(stderr,
                  "warning: {0} stays listed, but another branch removed a node with its id; if "
                  "that was {0}, run `refractctl tap remove {0}`.\n",
-                 tap.name);
+                 tap.first);
     }
   }
 }

@@ -12,6 +12,8 @@
 #include "apps/refractctl/pools.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/recorder_lock.hpp"
+#include "apps/refractctl/site_records.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
 #include "wire/error.hpp"
 
@@ -216,9 +218,11 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
+  keep_ended_consents(files, change, text);
   const std::set<std::string> relearned =
       keep_replaced_profiles(files, change, text, state, changed);
   hold_new_taps_back(files, change, text);
+  keep_spares_alike(files, change.in_force, text);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
   for (const auto& [relay, id] : state.unheard) {
@@ -249,12 +253,16 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   check_new_addresses(files, fleet, change.last, change.nodes);
   close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
   follow_removed_sites(files, change.in_force, fleet, changed);
+  note_unlisted_by_hand(files, change.in_force, fleet, changed);
   revoke_node_keys(files, change.in_force, fleet, Moves::kProposed, changed);
   const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
     return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);
   };
   const bool has_new_opt_out = lacks_opt_out(last_sent(files)) ||
                                std::ranges::any_of(change.nodes, lacks_opt_out, &Holding::fleet);
+  std::ranges::copy(marks_of_ended_consents(files, release, changed),
+                    std::back_inserter(station.opt_outs));
+  std::ranges::sort(station.opt_outs);
   const bool is_handed_out = std::ranges::any_of(change.nodes, [&](const Holding& held) {
     return fleet.is_relay(held.node) && held.in_force.contains(FleetFiles::kBundleName);
   });
@@ -414,6 +422,7 @@ void require_current(const State& state, const config::Fleet& fleet,
 bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving,
                 const std::set<std::string>& forgone) {
   const FolderLock lock(files);
+  require_no_old_recorder(files, lock);
   std::vector<config::Node> staying = files.fleet().nodes();
   std::erase_if(staying, [&](const config::Node& node) { return node.name == leaving; });
   Change change = begin(files, visit(files, staying), forgone);

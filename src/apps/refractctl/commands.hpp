@@ -9,6 +9,8 @@ namespace refract::ctl {
 
 // The folder that --fleet names, for any command once the arguments are parsed.
 io::FleetFiles fleet_files(const CLI::App& command);
+// For a command that runs long. A restore moves its working directory aside, with the old folder.
+io::FleetFiles fleet_files_by_path(const CLI::App& command);
 
 void add_station(CLI::App& app);
 void add_keys(CLI::App& app);

@@ -1,14 +1,13 @@
 // refractctl decoy record, and decoy add-batch
 
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
-#include <sys/file.h>
 
 #include <atomic>
 #include <thread>
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/pools.hpp"
+#include "apps/refractctl/recorder_lock.hpp"
 #include "apps/refractctl/site_survey.hpp"
 #include "config/section.hpp"
 #include "io/survey/browsing.hpp"
@@ -59,17 +58,6 @@ void require_same_record(const io::FleetFiles& files, const std::string& host,
   if (record.learned != before.learned) {
     throw Error("a survey has learned it again");
   }
-}
-
-// A second recorder would double the load on the sites.
-io::Descriptor lock_recorder(const io::FleetFiles& files) {
-  const io::Path path = files.resolve(".recorder");
-  io::Descriptor lock(io::checked(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
-                                  "open " + path.string()));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw Error("another `refractctl decoy record` is running in this folder");
-  }
-  return lock;
 }
 
 std::optional<Recorded> visit_site(const Examiner& examiner, const std::string& host,
@@ -191,7 +179,7 @@ void add_decoy_record(CLI::App& app) {
       ->check(CLI::Range(0.5, 600.0));
   command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
   command->add_option("--rounds", options->rounds, "Stop after so many; 0 for never");
-  command->callback([=] { record(fleet_files(*command), *options); });
+  command->callback([=] { record(fleet_files_by_path(*command), *options); });
 
   CLI::App* add = decoy->add_subcommand(
       "add-batch", "Add newer profiles of listed sites to their pools, with no new bundle");

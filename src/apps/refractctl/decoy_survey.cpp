@@ -15,7 +15,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_lists.hpp"
-#include "apps/refractctl/site_survey.hpp"
+#include "apps/refractctl/site_records.hpp"
 #include "config/section.hpp"
 #include "config/site_name.hpp"
 #include "cover/profile.hpp"
@@ -33,18 +33,6 @@ constexpr std::chrono::days kLongestFailure{7};
 constexpr const char* kNoProfile = "none";
 
 int64_t today() { return io::wall_now().time_since_epoch() / 1s; }
-
-// Nothing if it is missing or damaged.
-std::optional<SiteRecord> parse_record(const std::optional<std::string>& text) try {
-  return nlohmann::json::parse(text.value()).get<SiteRecord>();
-} catch (const std::exception&) {
-  return std::nullopt;
-}
-
-void put_record(Change& change, const std::string& host, const SiteRecord& record) {
-  change.files[record_name(host)] =
-      nlohmann::json(record).dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
 
 struct Options : SurveyOptions {
   std::vector<std::string> hosts;
@@ -186,14 +174,6 @@ SurveyOptions options_for(const SiteRecord& record, const Options& options) {
           record.consent};
 }
 
-// Users repeat what a profile holds. A consent may have ended, and surveys of 0.3.0 asked for none.
-bool file_holds_only_get(const io::Path& stored) try {
-  return holds_only_get(cover::Profile::parse(as_bytes(io::read_file(stored))));
-} catch (const Error&) {
-  // A bad file is check_fleet()'s to report, unless the survey replaces it.
-  return true;
-}
-
 // Whether it could be newly listed. Earlier learners had faults that their profiles keep.
 bool is_up_to_standard(const std::string& stored, const tls::Persona& persona) try {
   const cover::Profile profile = cover::Profile::parse(as_bytes(stored));
@@ -212,6 +192,7 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
     return check_again(examiner, job.table.value(), SurveyOptions(given));
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
+  // Users repeat what a profile holds. A consent may have ended, and 0.3.0 asked for none.
   const bool posts = record && job.table && !options.consent.posts &&
                      !file_holds_only_get(files.resolve(job.table->profile));
   const std::string stored = job.table ? files.read(job.table->profile).value_or("") : "";
@@ -232,8 +213,9 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
       throw Error("{}", found.news);
     }
     found.news.insert(0, posts ? "its profile held requests other than GET; " : "");
-    found.record.profile =
-        found.profile.empty() ? listed : io::content_hash(as_text(found.profile));
+    if (!found.profile.empty()) {
+      found.record.profile = io::content_hash(as_text(found.profile));
+    }
     return found;
   } catch (const std::exception& error) {
     if (posts) {
@@ -341,7 +323,7 @@ void note_findings(Change& change, const Job& job, bool is_unlisted) {
   } else if (record.failing == 0 && job.stands_out) {
     record.failing = today();
   }
-  put_record(change, job.host, record);
+  put_record(change.files, job.host, record);
 }
 
 // Returns false if the job's findings had to be dropped.
@@ -412,7 +394,7 @@ void end_consents(const io::FleetFiles& files, const std::vector<std::string>& h
       if (auto record = consenting(host)) {
         record->consent = {};
         record->profile = kNoProfile;
-        put_record(change, host, *record);
+        put_record(change.files, host, *record);
       }
     }
   });
@@ -422,7 +404,9 @@ std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::st
                           bool by_name) {
   const FolderLock lock(files);
   const config::Fleet fleet = files.fleet();
-  const State state = read_unchecked_state(files);
+  const State state = read_state(files);
+  // A restored folder does not know which sites have withdrawn since.
+  require_current(state, fleet, visit(files, fleet.nodes()));
   std::vector<Job> jobs;
   for (const std::string& host : hosts) {
     Job job = job_for(files, fleet, host);
@@ -536,7 +520,7 @@ void add_decoy_survey(CLI::App& app) {
     for (const CLI::Option* option : command->parse_order()) {
       options->given.insert(option->get_single_name());
     }
-    survey(fleet_files(*command), *options);
+    survey(fleet_files_by_path(*command), *options);
   });
 }
 

@@ -33,6 +33,10 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
       }
       list_decoy(files, change, {listing.host, listing.addresses, profile, listing.port});
       require_vetted(files, change.fleet, listing.host, listing.profile);
+      if (exists(files.resolve(record_name(listing.host)))) {
+        fmt::print("Once {} is listed by hand, surveys only check it, unless you name it.\n",
+                   listing.host);
+      }
       forget_survey(change, listing.host);
     }
   });

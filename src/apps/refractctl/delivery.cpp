@@ -7,6 +7,7 @@
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/peer_keys.hpp"
 #include "apps/refractctl/pools.hpp"
+#include "config/fleet_text.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -83,9 +84,8 @@ std::vector<File> own_files(const Release& release, const Holding& held) {
   return list;
 }
 
-void send(const FleetFiles& files, const Release& release, Holding& held) {
+void send_whole(const FleetFiles& files, const Release& release, Holding& held) {
   constexpr size_t kBatchBytes = 16 << 20;
-  require_taken_in(release.state, release.fleet, held);
   const std::vector<std::string> after = release.state.lineage();
   const std::vector<File> own = own_files(release, held);
   const Files all = files_for(release.fleet.is_relay(held.node), release.files, own);
@@ -111,6 +111,29 @@ void send(const FleetFiles& files, const Release& release, Holding& held) {
   const std::set<std::string> left = went_ahead ? offer(files, held, after, rest, {}) : needed;
   if (!left.empty() && !offer(files, held, after, rest, left).empty()) {
     throw Error("its files changed meanwhile; apply again");
+  }
+}
+
+// In the fleet file that the node has, which it can keep in memory.
+void send_drain(const FleetFiles& files, const Release& release, const Holding& held) {
+  config::FleetText text(held.fleet_text, "its fleet file");
+  text.set(held.node.name, {"draining", "true"});
+  const File fleet{FleetFiles::kFleetName, text.text()};
+  offer(files, held, release.state.lineage(), {&fleet}, {fleet.name});
+}
+
+// No file that a node cannot take may hold up its drain.
+void send(const FleetFiles& files, const Release& release, Holding& held) {
+  require_taken_in(release.state, release.fleet, held);
+  try {
+    send_whole(files, release, held);
+  } catch (const Error&) {
+    if (held.node.draining && !held.drains()) {
+      if (const Holding now = look_at(files, held.node); !now.drains()) {
+        send_drain(files, release, now);
+      }
+    }
+    throw;
   }
 }
 

@@ -34,6 +34,14 @@ std::string fetch(const FleetFiles& files, const config::Node& node, const std::
   return io::content_of(ask(files, node, {{"fetch", name}}));
 }
 
+bool Holding::drains() const {
+  const auto running = in_force.find(FleetFiles::kFleetName);
+  return fleet && running != in_force.end() && running->second == io::content_hash(fleet_text) &&
+         std::ranges::any_of(fleet->nodes(), [&](const config::Node& own) {
+           return own.name == node.name && own.draining;
+         });
+}
+
 void Holding::report_failure(std::string_view verdict) const {
   const std::string cause = failure.value_or("");
   fmt::print(stderr, "{} {}: {}\n", node.name,

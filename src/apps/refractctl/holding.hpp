@@ -33,6 +33,8 @@ struct Holding {
   // Nothing if that text is damaged.
   std::optional<config::Fleet> fleet;
 
+  // Whether the fleet file that it runs has it draining.
+  [[nodiscard]] bool drains() const;
   // On standard error.
   void report_failure(std::string_view verdict) const;
 };

@@ -96,7 +96,7 @@ bool may_serve(const FleetFiles& files, const Holding& held, bool is_relay) {
   }
   // A tap forwards without its daemon, and a folder with no node key may not reach the backplane.
   return is_relay && !names_with_node_keys(files).empty()
-             ? io::listens(held.node)
+             ? !io::is_known_down(held.node)
              : may_run(files, held.node) && !held.node.draining;
 }
 
@@ -202,6 +202,31 @@ void hold_new_taps_back(const FleetFiles& files, const Change& change, config::F
       text.set(tap.name, {"source_filter", "false"});
       fmt::print("{0} only observes until you run `refractctl tap confirm {0} --source-filter`.\n",
                  tap.name);
+    }
+  }
+}
+
+void keep_spares_alike(const FleetFiles& files, const config::Fleet& in_force,
+                       config::FleetText& text) {
+  const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
+  const auto follow = [&](const config::Relay& spare, const config::Relay& relay, const char* key,
+                          auto field) {
+    const auto before = [&](const config::Relay& now) {
+      const auto was = std::ranges::find(in_force.relays, now.name, &config::Node::name);
+      return was != in_force.relays.end() ? std::optional((*was).*field) : std::nullopt;
+    };
+    if (relay.*field != spare.*field && before(spare) == spare.*field &&
+        before(relay) == spare.*field) {
+      text.set(spare.name, {key, text.get("relay", relay.name, key).value_or("[]")});
+      fmt::print("{} gets the new {} of {} too.\n", spare.name, key, relay.name);
+    }
+  };
+  for (const config::Relay& spare : proposed.relays) {
+    for (const config::Relay& relay : proposed.relays) {
+      if (spare.draining && !relay.draining && spare.address == relay.address) {
+        follow(spare, relay, "egress_addresses", &config::Relay::egress_addresses);
+        follow(spare, relay, "public_addresses", &config::Relay::public_addresses);
+      }
     }
   }
 }

@@ -18,6 +18,11 @@ void restore_opt_outs(const config::Fleet& in_force, config::FleetText& text);
 // Has each new tap only observe, unless its table makes the statement about source filters.
 void hold_new_taps_back(const io::FleetFiles& files, const Change& change, config::FleetText& text);
 
+// A spare that left its host by the same addresses as the relay in service gets that one's new
+// ones.
+void keep_spares_alike(const io::FleetFiles& files, const config::Fleet& in_force,
+                       config::FleetText& text);
+
 // Throws Error if `proposed` would cut off a node that is in use, or undo a removal or an opt-out.
 void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
 

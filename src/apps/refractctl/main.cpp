@@ -10,6 +10,10 @@ io::FleetFiles fleet_files(const CLI::App& command) {
   return io::FleetFiles(command.get_option("--fleet")->as<std::string>());
 }
 
+io::FleetFiles fleet_files_by_path(const CLI::App& command) {
+  return io::FleetFiles(absolute(fleet_files(command).fleet_path()));
+}
+
 }  // namespace refract::ctl
 
 int main(int argc, char** argv) {

@@ -188,7 +188,7 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
   const Instant deadline = io::now() + wait;
   while (true) {
     const NodeStatus status = ask_between_changes(files, name);
-    if (status.state != "draining") {
+    if (status.state != "draining" && !status.drains_anyway) {
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
     const uint64_t flows = status.gated.value_or(status.flows);

@@ -4,7 +4,7 @@
 
 #include "apps/refractctl/new_profiles.hpp"
 #include "config/catalogue.hpp"
-#include "cover/http2.hpp"
+#include "cover/manner.hpp"
 #include "io/system/clock.hpp"
 #include "tls/trust_store.hpp"
 #include "wire/error.hpp"
@@ -36,14 +36,6 @@ cover::Profile parse_profile(const Stored& stored, const config::Decoy& decoy) t
   throw Error("{}: {}", stored.path.string(), error.what());
 }
 
-// A profile keeps the public fields of its requests. Their User-Agent says nothing, since surveys
-// give curl a browser's, but a browser also states the mode of each fetch.
-bool has_browsers_requests(const cover::Profile& profile) {
-  return std::ranges::any_of(profile.texts, [](const std::string& text) {
-    return text.find("\nSec-Fetch-Mode: ") != std::string::npos;
-  });
-}
-
 crypto::Key public_half(const config::NodeKeys& keys, uint8_t id) {
   return crypto::public_key(
       std::ranges::find(keys.station, id, &config::StationKey::id)->private_key);
@@ -73,23 +65,15 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
     return fmt::format("its profile has {} visit(s), and needs {}", profile.recordings.size(),
                        kLeastVisits);
   }
-  // A browser's hello in front of another program's frames would stand out.
-  const ByteView frames = persona.http2_settings;
-  const std::string_view settings =
-      as_text(Reader(frames).bytes(cover::kFrameHeaderSize + Reader(frames).u24()));
-  if (profile.protocol == cover::Protocol::kHttp2 &&
-      std::ranges::none_of(profile.texts, [&](const std::string& text) {
-        return !settings.empty() && text.find(settings) != std::string::npos;
-      })) {
+  if (cover::suits(profile, persona)) {
+    return std::nullopt;
+  }
+  if (profile.protocol == cover::Protocol::kHttp2) {
     return fmt::format("its visits' HTTP/2 settings are not those of the persona {}", persona.name);
   }
-  if (profile.protocol == cover::Protocol::kHttp1 &&
-      has_browsers_requests(profile) != persona.is_browser()) {
-    return fmt::format(
-        "its visits' requests are not those of the persona {}, so it needs a new profile",
-        persona.name);
-  }
-  return std::nullopt;
+  return fmt::format(
+      "its visits' requests are not those of the persona {}, so it needs a new profile",
+      persona.name);
 }
 
 void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, const State& last) {
@@ -178,7 +162,8 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
     const std::vector<config::OptOut> marks = station.opt_outs;
     station = *old;
     std::erase_if(station.decoys, [&](const config::Bundle::Decoy& decoy) {
-      return std::ranges::count(fleet.opted_out, decoy.name, &config::Decoy::name) > 0;
+      return std::ranges::count(fleet.opted_out, decoy.name, &config::Decoy::name) > 0 ||
+             std::ranges::count(marks, config::opt_out_of(decoy.profile)) > 0;
     });
     // Clients refuse a bundle with neither a decoy nor a mark.
     if (!station.decoys.empty() || !marks.empty()) {

@@ -146,7 +146,10 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
       status.state = "ahead";
       status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
     } else if (const auto lag = lag_of(standard, reply, relay)) {
-      status.state = "outdated";
+      status.drains_anyway = node.draining && look_at(files, node).drains();
+      // One that cannot write has taken all that it can.
+      status.state =
+          status.drains_anyway && !reply.value("unsaved", "").empty() ? "draining" : "outdated";
       status.detail = *lag + "; run `refractctl apply`";
     } else if (!health.starts_with("ready\n")) {
       status.state = node.draining ? "draining" : "starting";

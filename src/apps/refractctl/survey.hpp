@@ -14,6 +14,8 @@ struct NodeStatus {
   // ready, draining, observing, stopped, starting, outdated, ahead or down.
   std::string state;
   std::string detail;
+  // It is behind the folder, but has its order to drain.
+  bool drains_anyway = false;
   std::string version;
   uint64_t flows = 0;
   // Of a tap that starts no handoff: the flows that would die with it.

@@ -3,7 +3,9 @@
 #include <httplib.h>
 
 #include "crypto/aead.hpp"
+#include "io/station/descriptor.hpp"
 #include "io/station/http_server.hpp"
+#include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
@@ -57,15 +59,6 @@ size_t longest_request(const Key& key, const Http1Head& head) {
   return proven ? kMaxMessage : kMaxUnproven;
 }
 
-// The status with which the port answers a stranger, or 0.
-int knock(const config::Node& node) {
-  httplib::Client client(node.address.to_string(), node.port);
-  client.set_connection_timeout(2s);
-  client.set_read_timeout(2s);
-  const httplib::Result result = client.Post("/control", "?", kType);
-  return result ? result->status : 0;
-}
-
 }  // namespace
 
 Json ask_node(const config::Node& node, const Key& key, const Json& request) {
@@ -102,9 +95,23 @@ std::string content_of(const Json& reply) {
   return std::string(as_text(content->get_binary()));
 }
 
-bool takes_orders(const config::Node& node) { return knock(node) == 403; }
+bool takes_orders(const config::Node& node) {
+  httplib::Client client(node.address.to_string(), node.port);
+  client.set_connection_timeout(2s);
+  client.set_read_timeout(2s);
+  const httplib::Result result = client.Post("/control", "?", kType);
+  return result && result->status == 403;
+}
 
-bool listens(const config::Node& node) { return knock(node) != 0; }
+bool is_known_down(const config::Node& node) {
+  const SocketAddress to = SocketAddress::of({node.address, node.port});
+  const Descriptor caller(
+      checked(socket(to.any.sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
+  constexpr timeval kPatience{.tv_sec = 2};
+  checked(setsockopt(caller.get(), SOL_SOCKET, SO_SNDTIMEO, &kPatience, sizeof kPatience),
+          "set a timeout");
+  return connect(caller.get(), &to.any, to.size()) != 0 && errno == ECONNREFUSED;
+}
 
 ControlPort::ControlPort(const config::Node& node, const Key& key, Answer answer) {
   const auto serve = [key,

@@ -231,13 +231,20 @@ void Daemon::store(const Contents& contents) {
 }
 
 // A fleet file that has been copied here since is the later word.
-void Daemon::store_unsaved() {
-  if (!why_unsaved_.empty()) {
-    if (stamps().at(files_.fleet_path()) != stored_at_) {
-      files_.set_unsaved({});
-    }
-    store({});
+void Daemon::store_unsaved() try {
+  if (why_unsaved_.empty()) {
+    return;
   }
+  if (stamps().at(files_.fleet_path()) != stored_at_) {
+    files_.set_unsaved({});
+  }
+  const bool has_fleet = files_.unsaved()->contains(FleetFiles::kFleetName);
+  store({});
+  if (has_fleet && why_unsaved_.empty()) {
+    files_.remove_retired_keys(files_.fleet());
+  }
+} catch (const std::exception& error) {
+  spdlog::error("cannot finish storing a change: {}", error.what());
 }
 
 Json Daemon::apply(const Json& request) {

@@ -5,6 +5,7 @@ import os
 import shutil
 import tempfile
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -133,9 +134,18 @@ def test_a_profile_of_an_earlier_learner_is_learned_again(operator: Operator) ->
     assert f"relearned  {name}" in operator.ctl("decoy", "survey", name, *QUICK)
 
 
-@pytest.mark.parametrize("control, reordering", [("cubic", 6), ("reno", 4)])
+def stall_before_the_second_loss(operator: Operator, check: list[Any]) -> list[str]:
+    """Options for strace. A connection made by hand sends a SYN and a hello, and then reports."""
+    calls = operator.lab.run("operator", ["strace", "-e", "trace=socket,sendto", *check],
+                             cwd=operator.folder, capture_output=True, text=True).stderr
+    earlier = "".join(calls.split("IPPROTO_RAW")[:2]).count("sendto(")
+    return ["-e", "trace=sendto", "-e", f"inject=sendto:delay_enter=400000:when={earlier + 3}"]
+
+
+@pytest.mark.parametrize("control, reordering, stalls",
+                         [("cubic", 6, False), ("reno", 4, False), ("reno", 4, True)])
 def test_a_server_without_sack_that_remembers_reordering_is_not_judged(
-        operator: Operator, control: str, reordering: int) -> None:
+        operator: Operator, control: str, reordering: int, stalls: bool) -> None:
     lab, name = operator.lab, operator.names[0]
     forget = "ip tcp_metrics flush all".split()
     with congestion_control(lab, control, "reordering", reordering):
@@ -144,23 +154,101 @@ def test_a_server_without_sack_that_remembers_reordering_is_not_judged(
         try:
             lab.output("operator", ["curl", "-4so", "/dev/null", f"https://{name}/"])
             wait_until(lambda: "reordering" in lab.output("docs", forget[:2]), "its note")
-            assert "did not show" in operator.ctl("decoy", "check", name, "--address",
-                                                  lab.plan.sites[0].ipv4, ok=False)
+            check: list[Any] = [BIN / "refractctl", "decoy", "check", name, "--address",
+                                lab.plan.sites[0].ipv4]
+            if stalls:
+                check = ["strace", *stall_before_the_second_loss(operator, check), *check]
+            done = lab.run("operator", check, cwd=operator.folder, capture_output=True, text=True)
+            assert done.returncode == 1 and "did not show" in done.stdout + done.stderr
         finally:
             lab.output("docs", ["sysctl", "net.ipv4.tcp_sack=1"])
             lab.output("docs", forget)
 
 
-def test_a_consent_ends_though_that_survey_fails(operator: Operator) -> None:
-    name = operator.names[0]
+def give_consent(operator: Operator, name: str) -> None:
     stored = (operator.folder / operator.listed()[name]["profile"]).read_bytes()
     body = zlib.decompress(stored[21:]).replace(b"GET /", b"PUT /", 1)
     (operator.folder / "posts.profile").write_bytes(stored[:21] + zlib.compress(body))
-    operator.ctl("set", name, "profile", "posts.profile")
     amend(operator, name, consent={"posts": True})
+    operator.ctl("set", name, "profile", "posts.profile")
+    assert operator.listed()[name]["profile"] == "posts.profile"
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+def test_a_consent_ends_though_that_survey_fails(operator: Operator, is_last: bool) -> None:
+    name, *others = operator.names
+    for other in others if is_last else []:
+        operator.ctl("decoy", "remove", other)
+    give_consent(operator, name)
     operator.resolve(name)
     operator.ctl("decoy", "survey", name, *QUICK, ok=False)
     assert not amend(operator, name)["consent"]["posts"] and name not in operator.listed()
+    operator.ctl("set", name, "unlisted", "false")
+    shown = operator.ctl("bundle", "show", "bundle.txt")
+    assert "opted out" in shown and name not in shown.split()
+
+
+def test_an_editors_older_copy_brings_no_consent_back(operator: Operator) -> None:
+    name, fleet = operator.names[0], operator.folder / "fleet.toml"
+    give_consent(operator, name)
+    in_editor = fleet.read_text()
+    operator.ctl("decoy", "survey", name, *QUICK)
+    in_force = operator.listed()[name]
+    fleet.write_text(in_editor)
+    operator.ctl("apply")
+    for key in ("profile", "earlier_profiles"):
+        assert operator.listed()[name][key] == in_force[key]
+
+
+def test_the_first_survey_after_050_learns_again_what_is_not_unlisted(operator: Operator) -> None:
+    resting, name = operator.names[:2]
+    for each in (resting, name):
+        amend(operator, each, profile="", listed=False)
+    operator.ctl("set", resting, "unlisted", "true")
+    assert f"relearned  {name}" in operator.ctl("decoy", "survey")
+    assert resting not in operator.listed()
+
+
+def test_a_site_can_opt_out_of_a_recorder_that_has_outlived_a_restore(operator: Operator,
+                                                                      tmp_path: Path) -> None:
+    name, log = operator.names[1], tmp_path / "log"
+    words = ["decoy", "record", name, "--visits", 100, "--pause", 0.5, "--rounds", 1]
+    with operator.serving("", log), ThreadPoolExecutor() as beside:
+        recorder = beside.submit(operator.ctl, *words, ok=False)
+        wait_until(log.read_text, "the recorder")
+        backup = operator.copy(tmp_path).folder
+        operator.folder.rename(tmp_path / "aside")
+        backup.rename(operator.folder)
+        operator.ctl("decoy", "opt-out", name)
+        assert f"failed     {name}" in recorder.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1453")
+def test_a_notice_at_a_sites_first_survey_is_not_learned(operator: Operator,
+                                                         tmp_path: Path) -> None:
+    name = operator.names[0]
+    operator.ctl("decoy", "remove", name)
+    notice = f'add_header Set-Cookie id={"x" * 300}; default_type text/html; return 200 "Soon";'
+    with operator.serving(notice, tmp_path / "log"):
+        operator.lab.run("operator", [BIN / "refractctl", "decoy", "survey", name, *QUICK],
+                         cwd=operator.folder)
+    assert name not in operator.listed()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1451")
+def test_a_profile_that_was_listed_by_hand_keeps_no_wrong_timer(operator: Operator,
+                                                                tmp_path: Path) -> None:
+    name, *others = operator.names
+    table = operator.listed()[name]
+    operator.ctl("decoy", "add", name, "--address", *table["addresses"], "--profile",
+                 shutil.copy(operator.folder / table["profile"], tmp_path))
+    for other in others:
+        operator.ctl("decoy", "remove", other)
+    with operator.serving("keepalive_timeout 500ms;", tmp_path / "log"):
+        done = operator.lab.run("operator", [BIN / "refractctl", "decoy", "survey"],
+                                cwd=operator.folder, capture_output=True, text=True)
+    if f"unchanged  {name}" in done.stdout:
+        pytest.fail("its idle timeout is no longer its server's")
 
 
 def test_embedded_hosts_are_unlisted_though_they_are_most_sites(operator: Operator) -> None:
