@@ -83,20 +83,19 @@ void WorkingSet::forget_withdrawn() {
   }
 }
 
-// So does one that has moved, or has been learned anew.
+// So does one that has moved, has been learned anew, or needs another hello.
 void WorkingSet::drop_unlisted() {
   for (size_t kind = 0; kind < kKinds; ++kind) {
     std::erase_if(groups_[kind].members, [&](const auto& member) {
       const auto found = candidates_.by_name().find(member->name());
       if (found == candidates_.by_name().end() ||
           found->second.endpoints() != member->endpoints() ||
-          found->second.listing.profile != member->listing().profile ||
-          candidates_.persona_for(member->profile()) != member->persona) {
+          found->second.listing.profile != member->listing().profile) {
         return true;
       }
       found->second.kind = static_cast<Kind>(kind);
-      found->second.is_member = true;
-      return false;
+      found->second.is_member = candidates_.persona_for(member->profile()) == member->persona;
+      return !found->second.is_member;
     });
   }
   learned_ = true;

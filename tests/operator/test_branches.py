@@ -185,7 +185,7 @@ def test_a_gap_among_another_branchs_ids_drops_no_tap(ctl: Operator) -> None:
     forget_revocations(ctl, "station")
     assert "east stays listed" in ctl("recover")
     ctl("apply")
-    assert '"east"' in (ctl.root / "relay0/fleet.toml").read_text()
+    assert 'name = "east"' in (ctl.root / "relay0/fleet.toml").read_text()
 
 
 def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator) -> None:
@@ -202,7 +202,7 @@ def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator) -
     # Both fail for want of its answer.
     ctl.run("recover", "--from=relay0")
     ctl.run("apply")
-    assert '"east"' in (ctl.root / "relay0/fleet.toml").read_text()
+    assert 'name = "east"' in (ctl.root / "relay0/fleet.toml").read_text()
 
 
 def test_a_backup_shows_what_a_branch_that_noted_nothing_has_revoked(ctl: Operator) -> None:

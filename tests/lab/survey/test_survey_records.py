@@ -219,7 +219,7 @@ def test_a_site_can_opt_out_of_a_recorder_that_has_outlived_a_restore(operator: 
         backup = operator.copy(tmp_path).folder
         operator.folder.rename(tmp_path / "aside")
         backup.rename(operator.folder)
-        operator.ctl("decoy", "opt-out", name)
+        assert "has opted out, but not" in operator.ctl("decoy", "opt-out", name, ok=False)
         assert f"failed     {name}" in recorder.result()
 
 
