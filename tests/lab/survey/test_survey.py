@@ -114,7 +114,11 @@ def test_a_profile_with_another_method_is_learned_anew(operator, by_name):
     stored = (operator.folder / operator.listed()[name]["profile"]).read_bytes()
     body = zlib.decompress(stored[21:]).replace(b"GET /", b"PUT /", 1)
     (operator.folder / "old.profile").write_bytes(stored[:21] + zlib.compress(body))
+    # No change lists such a profile beside its site's record.
+    record = operator.folder / f"surveys/{name}.json"
+    aside = record.rename(operator.folder / "aside")
     operator.ctl("set", name, "profile", "old.profile")
+    aside.rename(record)
     survey = ["decoy", "survey", *[name] * by_name, *QUICK]
     assert f"relearned  {name}: its profile held requests other than GET" in operator.ctl(*survey)
     assert f"unchanged  {name}" in operator.ctl(*survey)
