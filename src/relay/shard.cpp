@@ -1,6 +1,5 @@
 #include "relay/shard.hpp"
 
-#include "wire/absence.hpp"
 #include "wire/backplane/priority.hpp"
 
 namespace refract::relay {
@@ -255,10 +254,9 @@ void Shard::ping(Instant now) {
   review_seats(now);
   stats.load = context_.admission.load(settings);
   count_taps(now);
-  if (lag > kLongestAbsence || stats.taps_up == 0) {
-    context_.sessions.absentees().note_own_outage(now);
-  }
-  const bool accepting = settings.fleet().handoffs && context_.admission.is_accepting(settings);
+  const auto refusal = context_.admission.check_own_room(settings);
+  const bool accepting =
+      settings.fleet().handoffs && (!refusal || context_.sessions.could_lift(*refusal));
   note_refused_taps(now);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;

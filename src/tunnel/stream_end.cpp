@@ -112,7 +112,7 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
     if (can_wait || stood < kPatience) {
       return false;
     }
-    if (is_crowded_ || stood >= kLongPatience) {
+    if (stood >= kLongPatience) {
       return true;
     }
     return was_hurried_ = !finished_ && goes_on_writing(parts);

@@ -14,8 +14,7 @@ namespace refract::tunnel {
 // - A clean end waits for its reader without limit. One who has finished sending gets it only once
 //   what it sent has been delivered.
 // - An error follows the bytes before it, for as long as their reader takes some every
-//   kLongPatience. It gets only kPatience if it goes on writing, and so may never read, or if the
-//   stream's place is needed.
+//   kLongPatience. It gets only kPatience if it goes on writing, and so may never read.
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
@@ -39,8 +38,6 @@ class StreamEnd {
   // belief that its bytes are on their way, and none of them may be dropped.
   [[nodiscard]] bool can_be_told(const Connection& connection) const;
 
-  // Whether the stream's place in its tunnel is needed.
-  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   // Ends with an error, after what the connection has been given.
   void cut() { cut_ = true; }
   // The connection has been given all that it will get, so its FIN is due. Its own is then the last
@@ -71,7 +68,6 @@ class StreamEnd {
   // Nothing more is expected from the tunnel, and the end is an error.
   bool cut_ = false;
   bool dismissed_ = false;
-  bool is_crowded_ = false;
   // When a dismissed connection was first found gone, and what had been taken from the tunnel then.
   Instant departed_ = kNever;
   uint64_t consumed_at_departure_ = 0;

@@ -306,6 +306,18 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
         assert await_error(destination) == "error"
 
 
+def ask_until_shed(lab, destinations):
+    deadline = time.monotonic() + PATIENCE
+    while len(select.select(destinations, [], [], 0)[0]) < len(destinations):
+        assert time.monotonic() < deadline
+        with lab.inside("client0"):
+            program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
+        with program:
+            program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
+            read(program, 12)
+        time.sleep(0.5)
+
+
 def test_a_stopped_client_is_an_error_for_the_destination_once_it_is_known_or_shed(lab, stopped):
     destinations = [destination for _, destination in stopped.values()]
     killed = [stopped[how][1] for how in (signal.SIGQUIT, signal.SIGKILL)]
@@ -319,6 +331,7 @@ def test_a_stopped_client_is_an_error_for_the_destination_once_it_is_known_or_sh
                  "max_megabytes"]
         lab.output("operator", [*limit, 1])
         stack.callback(lab.output, "operator", [*limit, 8192])
+        ask_until_shed(lab, killed)
         assert [read(each) for each in destinations] == [(b"", "error")] * len(SIGNALS)
         program.sendall(b"here")
         assert read(destination, 4) == (b"here", "enough")

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -46,6 +47,10 @@ struct AbsenceTest : SessionTest {
     peer.room = bytes;
     peer.become(Socket::State::kOpen, now);
     serve();
+  }
+
+  void new_user_asks() {
+    context.sessions.make_room([&] { return context.admission.is_short(*context.settings); }, now);
   }
 
   [[nodiscard]] ptrdiff_t resets() const {
@@ -138,6 +143,8 @@ TEST_F(AbsenceTest, TheLongestAbsentGoFirstAndThoseWithUndeliveredBytesLast) {
   for (const FakeEgress::Peer* next : {&earlier, &later, &hung}) {
     context.admission.set_descriptors(3 - gone);
     wait(1s);
+    EXPECT_EQ(resets(), gone) << "nobody has asked";
+    new_user_asks();
     EXPECT_TRUE(next->got_reset());
     EXPECT_EQ(resets(), ++gone);
   }
@@ -148,6 +155,7 @@ TEST_F(AbsenceTest, ASlowReaderGetsAllOfAnAbsentUsersUploadThoughRoomIsShort) {
   context.admission.set_descriptors(1);
   for (int sip = 0; sip < 20; ++sip) {
     wait(20s);
+    new_user_asks();
     read_on(peer, 1000);
   }
   EXPECT_EQ(peer.received, upload);
@@ -163,18 +171,76 @@ TEST_F(AbsenceTest, NobodyIsShedWhileNobodyWouldBeRefused) {
   }
   connect();
   wait(5min);
+  new_user_asks();
   EXPECT_EQ(resets(), 0);
 }
 
 TEST_F(AbsenceTest, AfterTheShardsOwnOutageUsersHaveTimeToComeBack) {
+  context.sessions.absentees().note_arrival(now);
   connect();
-  wait(2min);
-  context.sessions.absentees().note_own_outage(now);
   context.admission.set_descriptors(1);
-  wait(2 * kLongestDeafness);
+  wait(2min);
+  new_user_asks();
+  for (const int gone : {0, 0, 1}) {
+    context.sessions.absentees().note_arrival(now);
+    new_user_asks();
+    EXPECT_EQ(resets(), gone);
+    wait(2 * kLongestDeafness);
+  }
+}
+
+TEST_F(AbsenceTest, AStoppedClientsUploadsArriveHoweverFullItsTunnelAndItsShardAre) {
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(16).view());
+  for (int count = 0; count < 16; ++count) {
+    upload_to_a_hung_server();
+    client->close(id, Ending::kReset);
+  }
+  client->leave();
+  exchange();
+  context.admission.set_descriptors(16);
+  wait(5min);
+  for (FakeEgress::Peer& peer : egress.peers) {
+    read_on(peer);
+    EXPECT_TRUE(peer.received == upload);
+  }
+}
+
+// A program's reset, a cut and the daily cap. The client hears of none that gives way.
+TEST_F(AbsenceTest, FailedUploadsGiveWayOnlyAsFarAsAStreamNeeds) {
+  for (const Ending ending : {Ending::kReset, Ending::kTunnelLost, Ending::kOverLimit}) {
+    for (int count = 0; count < 6; ++count) {
+      upload_to_a_hung_server();
+      client->close(id, ending);
+    }
+  }
+  context.admission.set_descriptors(19);
+  go_on(2min);
   EXPECT_EQ(resets(), 0);
-  wait(2 * kLongestDeafness);
+  next_user();
+  connect();
+  go_on(5s);
+  EXPECT_EQ(client->ending(id), std::nullopt);
   EXPECT_EQ(resets(), 1);
+}
+
+TEST_F(AbsenceTest, AUserInLineForWantOfMemoryGetsThatOfAnAbsentOne) {
+  for (int count = 0; count < 30; ++count) {
+    connect();
+  }
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 2;
+  context.settings = settings_of(fleet);
+  wait(2min);
+  next_user();
+  for (; !context.seats.rations(); wait(10ms)) {
+    context.seats.review(1.2, now, Seats::Scarce::kRoom);
+  }
+  context.sessions.reseat(context.seats, now);
+  EXPECT_EQ(session->admit_flow(false, now), std::nullopt);
+  EXPECT_EQ(resets(), 0);
+  context.seats.ask(*session, now);
+  EXPECT_EQ(session->admit_flow(false, now), std::nullopt);
+  EXPECT_EQ(resets(), 30);
 }
 
 TEST_F(AbsenceTest, ABusyServerThatReportsProgressGetsAllOfAStoppedClientsUpload) {
@@ -229,6 +295,7 @@ TEST_F(AbsenceTest, AUserWhoIsBackIsNotShed) {
   exchange();
   context.admission.set_descriptors(1);
   go_on(1s);
+  new_user_asks();
   EXPECT_EQ(resets(), 0);
 }
 
@@ -274,7 +341,7 @@ TEST_F(AbsenceTest, TheOldestAbandonedUploadsGiveWayAtEitherEndsLimit) {
                           [](const auto& peer) { return peer.got_reset() && !peer.got_fin; }));
 }
 
-TEST_F(AbsenceTest, SoTheyDoWhenTheShardWouldRefuseStreamsThoughTheirUserAsksForNone) {
+TEST_F(AbsenceTest, SoTheyDoWhenAnotherUserIsBeingRefused) {
   for (int count = 0; count < 20; ++count) {
     abandon_an_upload();
   }
@@ -283,8 +350,18 @@ TEST_F(AbsenceTest, SoTheyDoWhenTheShardWouldRefuseStreamsThoughTheirUserAsksFor
   EXPECT_EQ(resets(), 0);
   context.admission.set_descriptors(20);
   go_on(5s);
-  EXPECT_GT(resets(), 0);
-  EXPECT_LE(resets(), 4);
+  EXPECT_EQ(resets(), 0);
+  new_user_asks();
+  EXPECT_EQ(resets(), 4);
+}
+
+TEST_F(AbsenceTest, NoneGivesWayInANearlyFullTunnelWhoseUserWantsNoFurtherStream) {
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  for (int count = 0; count < 16; ++count) {
+    abandon_an_upload();
+  }
+  go_on(1min);
+  KNOWN_BUG(1880, { EXPECT_EQ(resets(), 0); });
 }
 
 }  // namespace

@@ -31,8 +31,6 @@ constexpr Duration kHopelessQueue = 40ms;
 constexpr double kPressureForSmallSeats = 1.5;
 // A stall loses every race while it lasts, however long that is. So it counts as this much lag.
 constexpr Duration kMaxLagSample = 10ms;
-// Enough to chat and to browse slowly.
-constexpr size_t kStreamsOfALightUser = 12;
 // Anyone can claim to have had a tunnel, so those who do get little of what is kept for light
 // users.
 constexpr size_t kFlowsPerSurplusTunnel = 16;
@@ -240,11 +238,6 @@ bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_
 
 bool Admission::is_short(const Settings& settings) const {
   return memory(settings) >= kShort || descriptors(settings) > kCrowded;
-}
-
-bool Admission::takes_too_much(const Settings& settings, size_t streams_of_tunnel) const {
-  return streams_of_tunnel >= kStreamsOfALightUser &&
-         std::max(memory(settings), descriptors(settings)) > kFullForBuffers;
 }
 
 bool Admission::has_idle_memory(const Settings& settings) const {

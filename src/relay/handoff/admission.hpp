@@ -25,6 +25,9 @@ enum class Place : uint8_t {
 // anyone's. What it refuses stays a plain connection.
 class Admission {
  public:
+  // Enough to chat and to browse slowly.
+  static constexpr size_t kStreamsOfALightUser = 12;
+
   Admission(const Stats& stats, crypto::Random& random) : stats_(stats), key_(random.key()) {}
 
   // The share of its time that the shard's thread has lately been working.
@@ -64,9 +67,8 @@ class Admission {
                                                     bool replaces_one = false) const;
   // What taps are told. It leaves out a full backplane: taps would send the users to idle shards,
   // whose pings would fill it further.
-  [[nodiscard]] bool is_accepting(const Settings& settings) const {
-    return !check_own_room(settings, false);
-  }
+  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
+                                                      bool replaces_one = false) const;
   // A shard with no room greets such a client too, with a surplus tunnel that takes no stream.
   [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings,
                                                      bool on_spare_flow = false) const;
@@ -87,10 +89,8 @@ class Admission {
   [[nodiscard]] bool has_free_place(const Settings& settings) const;
 
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
-  // Memory or descriptors are so short that new users are refused, so absent ones have to go.
+  // Memory or descriptors are so short that new users are refused.
   [[nodiscard]] bool is_short(const Settings& settings) const;
-  // They are getting short, and that is no light user's number of streams.
-  [[nodiscard]] bool takes_too_much(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;
   // Streams that wait for their turns may have more of it.
@@ -108,12 +108,10 @@ class Admission {
   size_t& surplus_tunnels() { return surplus_tunnels_; }
   // The gauge of tunnels that exist, and hold none of the places of `max_tunnels`.
   size_t& placeless_tunnels() { return placeless_tunnels_; }
-  // The gauge of those that are kept for an absent user's streams, until is_short().
+  // The gauge of those that are kept for an absent user's streams.
   size_t& absent_tunnels() { return absent_tunnels_; }
 
  private:
-  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
-                                                      bool replaces_one) const;
   // The pressure but for the backplane's, and its cause.
   [[nodiscard]] std::pair<double, Outcome> worst(const Settings& settings) const;
   // A shortage of memory or time alone.

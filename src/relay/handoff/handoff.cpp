@@ -267,6 +267,7 @@ std::optional<Outcome> Handoff::admit(Instant now) {
       (!from_token_ && !context_.sessions.spent_tags().spend(tag_secret_))) {
     return Outcome::kRepeatedTag;
   }
+  context_.sessions.absentees().note_arrival(now);
   if (session_) {
     return session_->admit_flow(is_spare_, now);
   }
@@ -281,7 +282,11 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   station_key_ = *station_key;
   Admission& admission = context_.admission;
   const bool replaces_one = offer.tunnel != 0;
-  const auto no_room = admission.check_tunnel(settings, replaces_one);
+  auto no_room = admission.check_tunnel(settings, replaces_one);
+  if (no_room && !replaces_one && context_.sessions.could_lift(*no_room)) {
+    context_.sessions.make_room([&] { return admission.is_short(settings); }, now);
+    no_room = admission.check_tunnel(settings);
+  }
   place_ = !replaces_one ? Place::kHeld : no_room ? Place::kNone : Place::kAtFirstUse;
   if (const auto refusal =
           place_ == Place::kNone ? admission.check_surplus(settings, is_spare_) : no_room) {

@@ -6,23 +6,20 @@
 namespace refract::relay {
 
 // Lasts while the user of a tunnel with streams is out of touch. Once the tunnel has delivered what
-// it can, it joins the shard's absentees. The first of those watches the shard's room, and ends its
-// tunnel when that is short.
-class Absence final : private Timed {
+// it can, it joins the shard's absentees.
+class Absence {
  public:
   static constexpr Duration kReviewInterval = tunnel::StreamEnd::kPatience;
 
   Absence(Context& context, uint64_t tunnel, Instant now);
-  ~Absence() override;
+  Absence(const Absence&) = delete;
+  Absence& operator=(const Absence&) = delete;
+  ~Absence();
 
   // `undelivered` is what the tunnel still holds for its destinations.
   void review(size_t undelivered, Instant now);
 
  private:
-  void wake_first();
-  void handle_timer(Instant now) override;
-
-  Context& context_;
   Absentees& absentees_;
   Counted counted_;
   Absentees::Rank rank_;

@@ -12,6 +12,7 @@ constexpr Duration kIdleLife = 150s;
 constexpr Duration kUnusedLife = 50s;
 // A client that is out of touch for longer is absent, and keeps only what nobody else needs.
 constexpr Duration kLongestPause = 58s;
+constexpr Duration kLongestPauseWithStreams = 15s;
 // Enough for a client to hear that there is no place for it.
 constexpr Duration kSurplusLife = 10s;
 constexpr Duration kLookForRoom = 2s;
@@ -71,6 +72,16 @@ std::optional<Outcome> Session::admit_flow(bool is_spare, Instant now) {
   }
   if (is_spare && tunnel_->flow_count() > 0) {
     return Outcome::kFlowLimit;
+  }
+  // It waits for a turn, or cannot use the one that it has.
+  if (seat_size() == tunnel::Seat::Size::kInLine ||
+      (seat_size() == tunnel::Seat::Size::kTurn &&
+       context_.admission.check_large_seat(*context_.settings))) {
+    context_.sessions.make_room(
+        [this] {
+          return context_.admission.check_shortage(*context_.settings) == Outcome::kMemoryLimit;
+        },
+        now, id_);
   }
   if (fits_small_seat(now)) {
     return std::nullopt;
@@ -167,12 +178,26 @@ Instant Session::desertion() const { return silent_for(kLongestDesertion); }
 bool Session::is_absent(Instant now) const { return now >= silent_for(kLongestPause); }
 
 void Session::update_gauges(Instant now) {
+  const size_t count = tunnel_->stream_count();
+  given_way_ -= std::min(given_way_, std::max(std::exchange(last_count_, count), count) - count);
   // Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
-  counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
+  counted_streams_.set(deserted(now) ? streams_.size() : count - given_way_);
+  const bool hoards =
+      !stalled_.empty() && (deserted(now) || streams_.size() >= Admission::kStreamsOfALightUser);
+  list_as_hoarder(hoards ? stalled_.front().second : kNever);
   // A client that is idle or cut off looks as if it had gone. It keeps its tunnel, and nobody out.
   placeless_.set(place_ != Place::kHeld || is_absent(now) ? 1 : 0);
   if (!is_absent(now)) {
     absence_.reset();
+  }
+}
+
+void Session::list_as_hoarder(Instant since) {
+  if (since != hoards_since_) {
+    context_.sessions.hoarders().erase({std::exchange(hoards_since_, since), id_});
+    if (since != kNever) {
+      context_.sessions.hoarders().emplace(since, id_);
+    }
   }
 }
 
@@ -224,7 +249,7 @@ void Session::handle_timer(Instant now) {
   if (tunnel_->worn()) {
     send_away();
   }
-  make_room(now);
+  review_uploads(now);
   messenger_.offer_bundle();
   poke(now);
 }
@@ -236,11 +261,14 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }
-    if (!context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
-      context_.sessions.shed(now, id_);
+    const auto lacks_room = [this] {
+      return !context_.admission.has_room_for_stream(*context_.settings, streams_.size());
+    };
+    const bool has_place = streams_.size() < context_.settings->fleet().limits.streams_per_tunnel;
+    if (has_place) {
+      context_.sessions.make_room(lacks_room, now, id_);
     }
-    if (streams_.size() >= context_.settings->fleet().limits.streams_per_tunnel ||
-        !context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
+    if (!has_place || lacks_room()) {
       tunnel_->close(event.stream, tunnel::Ending::kOverLimit);
       return;
     }
@@ -277,7 +305,9 @@ void Session::move_streams(Instant now) {
     }
     moved += found->second->move(share, now);
     if (found->second->closed()) {
-      std::erase_if(abandoned_, [&](const auto& each) { return each.first == found->first; });
+      const auto is_it = [&](const auto& each) { return each.first == found->first; };
+      std::erase_if(abandoned_, is_it);
+      std::erase_if(stalled_, is_it);
       streams_.erase(found);
     } else if (found->second->take_departure()) {
       abandoned_.emplace_back(found->first, now);
@@ -310,31 +340,37 @@ bool Session::lacks_places() const {
   return streams_.size() > places * 3 / 4;
 }
 
-bool Session::is_crowded() const {
-  return lacks_places() || context_.admission.takes_too_much(*context_.settings, streams_.size());
-}
-
-// Their programs took them for sent, so they go only when new streams are about to be refused.
-void Session::make_room(Instant now) {
-  const auto is_needed = [this] {
-    const Admission& admission = context_.admission;
-    return lacks_places() || (admission.takes_too_much(*context_.settings, streams_.size()) &&
-                              !admission.has_room_for_stream(*context_.settings, streams_.size()));
-  };
-  for (size_t turn = 0; !abandoned_.empty(); ++turn) {
-    const auto [id, since] = abandoned_.front();
-    if (turn == kStreamsPerTurn || now - since < tunnel::StreamEnd::kPatience || !is_needed()) {
-      wake_by(now + (turn == kStreamsPerTurn ? 1ms : kLookForRoom));
+void Session::review_uploads(Instant now) {
+  for (size_t turn = 0; turn < kStreamsPerTurn; ++turn) {
+    // A client with no place left holds its streams back, so the relay would never see it ask.
+    if (!stalled_.empty() && lacks_places() && now < silent_for(kLongestPauseWithStreams)) {
+      drop_stalled_upload(now);
+    } else if (!abandoned_.empty() &&
+               now - abandoned_.front().second >= tunnel::StreamEnd::kPatience) {
+      const tunnel::StreamId id = abandoned_.front().first;
+      abandoned_.erase(abandoned_.begin());
+      (streams_.at(id)->has_stalled() ? stalled_ : abandoned_).emplace_back(id, now);
+    } else {
+      wake_by(abandoned_.empty() && stalled_.empty() ? kNever : now + kLookForRoom);
       return;
     }
-    abandoned_.erase(abandoned_.begin());
-    if (Stream& stream = *streams_.at(id); stream.has_stalled()) {
-      stream.give_way();
-      streams_.erase(id);
-    } else {
-      abandoned_.emplace_back(id, now);
-    }
   }
+  wake_by(now + 1ms);
+}
+
+void Session::drop_stalled_upload(Instant now) {
+  const tunnel::StreamId id = stalled_.at(0).first;
+  stalled_.erase(stalled_.begin());
+  update_gauges(now);
+  if (Stream& stream = *streams_.at(id); stream.has_stalled()) {
+    given_way_ += stream.give_way() ? 1 : 0;
+    streams_.erase(id);
+  } else {
+    abandoned_.emplace_back(id, now);
+  }
+  account();
+  update_gauges(now);
+  poke(now);
 }
 
 size_t Session::associations() const {
@@ -377,6 +413,8 @@ void Session::end() {
   surplus_.set(0);
   placeless_.set(0);
   absence_.reset();
+  list_as_hoarder(kNever);
+  stalled_.clear();
   streams_.clear();
   counted_.reset();
   wake_at(kNever);

@@ -30,8 +30,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   // The client has said that it has left, or has been out of touch for longer than it keeps a
   // stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
-  // Its streams take up room that further ones may need.
-  [[nodiscard]] bool is_crowded() const;
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
   // It may hold so many bytes more, whatever its seat.
   [[nodiscard]] bool may_overdraw(size_t bytes) const;
@@ -61,6 +59,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   void charge_datagram(DatagramRate::Way way, size_t bytes, Instant now);
   // One turn, for the shard's queue.
   void serve(Instant now);
+  // Resets the oldest of them, unless its destination has gone on reading after all.
+  void drop_stalled_upload(Instant now);
   // Its streams are reset, as if the relay had restarted.
   void end();
   // Its work has thrown.
@@ -75,7 +75,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] Use use() const override;
   void handle_seat(Instant now) override;
   [[nodiscard]] bool lacks_places() const;
-  void make_room(Instant now);
+  void review_uploads(Instant now);
+  void list_as_hoarder(Instant since);
   void take_place(Instant now);
   void update_gauges(Instant now);
   void review_absence(Instant now);
@@ -100,6 +101,13 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::vector<tunnel::StreamId> ready_;
   // Streams whose programs have gone, and since when each may have stood still, oldest first.
   std::vector<std::pair<tunnel::StreamId, Instant>> abandoned_;
+  // Those that have then been found to stand still.
+  std::vector<std::pair<tunnel::StreamId, Instant>> stalled_;
+  Instant hoards_since_ = kNever;
+  // Of the tunnel's streams at the last count, so many have given way. They hold no room while they
+  // wait for the client to hear of it.
+  size_t given_way_ = 0;
+  size_t last_count_ = 0;
   Messenger messenger_;
   bool queued_ = false;
   RateLimit rate_;

@@ -4,6 +4,33 @@
 #include "wire/invariant.hpp"
 
 namespace refract::relay {
+namespace {
+
+// Longer than a client with a stream pauses.
+constexpr Duration kLull = 15s;
+constexpr Duration kTimeToComeBack = 30s;
+// For one request, so that no claim waits long behind it.
+constexpr size_t kMostStreamsEnded = 256;
+
+}  // namespace
+
+void Absentees::note_arrival(Instant now) {
+  if (last_arrival_ < now - kLull && now >= spared_until_) {
+    lull_began_ = last_arrival_;
+    spared_until_ = now + kTimeToComeBack;
+  }
+  last_arrival_ = now;
+}
+
+std::optional<uint64_t> Absentees::first(bool holds_upload, Instant now) const {
+  const Instant spared_from = now < spared_until_           ? lull_began_
+                              : last_arrival_ < now - kLull ? last_arrival_
+                                                            : kNever;
+  const auto found = line.lower_bound({holds_upload, Instant::min()});
+  return found != line.end() && found->holds_upload == holds_upload && found->since <= spared_from
+             ? std::optional(found->tunnel)
+             : std::nullopt;
+}
 
 std::shared_ptr<Session> Sessions::find(uint64_t tunnel) const {
   const auto found = table_.find(tunnel);
@@ -15,12 +42,28 @@ void Sessions::add(std::shared_ptr<Session> session) {
   table_.emplace(id, std::move(session));
 }
 
-void Sessions::shed(Instant now, std::optional<uint64_t> asker) {
-  const auto first = absentees_.line.begin();
-  if (first != absentees_.line.end() && first->first.tunnel != asker &&
-      now >= absentees_.spared_until) {
-    find(first->first.tunnel)->end();
+void Sessions::make_room(absl::FunctionRef<bool()> lacks, Instant now,
+                         std::optional<uint64_t> asker) {
+  for (size_t ended = 0; ended < kMostStreamsEnded && lacks(); ++ended) {
+    auto absent = absentees_.first(false, now);
+    if (!absent && hoarders_.empty()) {
+      absent = absentees_.first(true, now);
+    }
+    if (absent && absent != asker) {
+      const std::shared_ptr<Session> session = find(*absent);
+      ended += session->tunnel()->stream_count();
+      session->end();
+    } else if (!hoarders_.empty()) {
+      find(hoarders_.begin()->second)->drop_stalled_upload(now);
+    } else {
+      return;
+    }
   }
+}
+
+bool Sessions::could_lift(Outcome refusal) const {
+  return (refusal == Outcome::kMemoryLimit || refusal == Outcome::kDescriptorLimit) &&
+         !(absentees_.line.empty() && hoarders_.empty());
 }
 
 void Sessions::send_away() {

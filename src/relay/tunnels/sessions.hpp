@@ -1,22 +1,25 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <memory>
 
 #include "relay/handoff/spent_tags.hpp"
+#include "relay/stats.hpp"
 #include "wire/bytes.hpp"
 #include "wire/time.hpp"
 
 namespace refract::relay {
 
-class Absence;
 class Seats;
 class Session;
 
 // The tunnels that may be ended to make room.
-struct Absentees {
+class Absentees {
+ public:
   // Those that would cost a destination no byte go first, and among equals the longest absent.
   struct Rank {
     bool holds_upload = false;
@@ -26,12 +29,17 @@ struct Absentees {
     auto operator<=>(const Rank&) const = default;
   };
 
-  // No user could reach the shard just now, so each gets time to show that it is there.
-  void note_own_outage(Instant now) { spared_until = now + 30s; }
+  // Some user has reached the shard. If none had for a while, the fault may not be theirs, so those
+  // who fell silent meanwhile get time to come back.
+  void note_arrival(Instant now);
+  [[nodiscard]] std::optional<uint64_t> first(bool holds_upload, Instant now) const;
 
-  absl::btree_map<Rank, Absence*> line;
-  Instant next_look{};
-  Instant spared_until{};
+  absl::btree_set<Rank> line;
+
+ private:
+  Instant last_arrival_ = kNever;
+  Instant lull_began_{};
+  Instant spared_until_{};
 };
 
 // A shard's tunnels, and the queue of those that have work for their sockets. That work has no
@@ -45,8 +53,11 @@ class Sessions {
   void send_away();
   // Rationing has begun or ended.
   void reseat(Seats& seats, Instant now);
-  // Ends the first absentee's tunnel, unless it is the one that asks for room.
-  void shed(Instant now, std::optional<uint64_t> asker = {});
+  // For a user who is being refused memory or descriptors at this moment, and for no other cause:
+  // ends absent users' tunnels and stalled uploads, until it no longer `lacks` room.
+  void make_room(absl::FunctionRef<bool()> lacks, Instant now, std::optional<uint64_t> asker = {});
+  // Whether that might lift the refusal. A new user must then be let in far enough to ask.
+  [[nodiscard]] bool could_lift(Outcome refusal) const;
   // Applies changed limits.
   void account();
   // Has each client sent the newer bundle, a few at a time.
@@ -62,6 +73,8 @@ class Sessions {
 
   SpentTags& spent_tags() { return spent_tags_; }
   Absentees& absentees() { return absentees_; }
+  // The tunnels with uploads that may give way, by when the oldest of those stalled.
+  absl::btree_set<std::pair<Instant, uint64_t>>& hoarders() { return hoarders_; }
 
   // Room for packets that go nowhere.
   MutableBytes scratch() { return scratch_; }
@@ -73,6 +86,7 @@ class Sessions {
   };
 
   Absentees absentees_;
+  absl::btree_set<std::pair<Instant, uint64_t>> hoarders_;
   absl::btree_map<uint64_t, std::shared_ptr<Session>> table_;
   std::deque<Waiting> queue_;
   SpentTags spent_tags_;

@@ -79,7 +79,6 @@ size_t Stream::move(size_t most, Instant now) {
   if (uploaded == most) {
     session_.poke(*this, now);
   }
-  end_.set_crowded(tunnel_.failing(id_) && session_.is_crowded());
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
     // Only a reset that the program itself has caused may overtake acknowledged bytes, as in TCP.
     if (end_.was_hurried() && (session_.deserted(now) || tunnel_.was_given_up(id_)) &&
@@ -121,7 +120,9 @@ void Stream::keep_leftover(Ending ending, Instant now) {
 }
 
 bool Stream::take_departure() {
-  if (delivered_ || !socket_ || !(leftover_ || tunnel_.program_has_gone(id_))) {
+  if (delivered_ || !socket_ ||
+      !(leftover_ || tunnel_.program_has_gone(id_) || tunnel_.failing(id_) ||
+        tunnel_.peer_has_left())) {
     return false;
   }
   has_stalled();
@@ -136,10 +137,11 @@ bool Stream::has_stalled() {
          !context_.uplink.is_cut_off(family_);
 }
 
-void Stream::give_way() {
+bool Stream::give_way() {
   if (!leftover_) {
     close(Ending::kOverLimit);
   }
+  return !leftover_;
 }
 
 // A user who has gone, has bytes left to read, or is done with the destination, does not wait.

@@ -33,8 +33,8 @@ class Stream final : private Socket::Listener, private Timed {
   // Whether its destination has taken none of the bytes that wait for it, since the last call or
   // since its program went.
   bool has_stalled();
-  // It is to be destroyed.
-  void give_way();
+  // It is to be destroyed. False if it had left the tunnel before.
+  bool give_way();
   // Null unless it is an association that has been confirmed.
   [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
 

@@ -1,0 +1,31 @@
+"""A full relay ends nothing until someone needs its room."""
+
+import select
+import signal
+from contextlib import ExitStack
+
+from lab import fleet, session, station
+from lab.plan import Options
+from lab.runtime import BIN
+from test_stream_ends import ask_until_shed, connect, read
+
+# At 66 KB each, they fill 4 MB.
+STREAMS = 63
+ABSENCE_SECONDS = 65
+
+
+def test_a_silent_user_stays_until_a_new_one_is_refused():
+    with session.running("room", Options(taps=1, relays=1, clients=1)) as lab, ExitStack() as stack:
+        destinations = [[*map(stack.enter_context, connect(lab))][1] for _ in range(STREAMS)]
+        lab.stop("client0", station.JOB, signal.SIGKILL)
+        lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "set",
+                                "relay0", "max_megabytes", 4])
+        assert select.select(destinations, [], [], ABSENCE_SECONDS)[0] == []
+
+        station.launch(lab, lab.plan.clients[0])
+        station.wait_ready(lab, lab.plan.clients[0])
+        ask_until_shed(lab, destinations)
+        assert {read(each) for each in destinations} == {(b"", "error")}
+        program, destination = map(stack.enter_context, connect(lab))
+        program.sendall(b"here")
+        assert read(destination, 4) == (b"here", "enough")
