@@ -9,8 +9,8 @@ from lab.plan import Options
 from lab.runtime import BIN
 from test_stream_ends import ask_until_shed, connect, read
 
-# At 66 KB each, they fill 4 MB.
-STREAMS = 63
+# At 66 KB each, they fill 2 MB.
+STREAMS = 32
 ABSENCE_SECONDS = 65
 
 
@@ -19,11 +19,11 @@ def test_a_silent_user_stays_until_a_new_one_is_refused():
         destinations = [[*map(stack.enter_context, connect(lab))][1] for _ in range(STREAMS)]
         lab.stop("client0", station.JOB, signal.SIGKILL)
         lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "set",
-                                "relay0", "max_megabytes", 4])
+                                "relay0", "max_megabytes", 2])
         assert select.select(destinations, [], [], ABSENCE_SECONDS)[0] == []
 
         station.launch(lab, lab.plan.clients[0])
-        station.wait_ready(lab, lab.plan.clients[0])
+        lab.wait_for("client0", station.JOB, lambda: lab.listening("client0", station.PROXY_PORT))
         ask_until_shed(lab, destinations)
         assert {read(each) for each in destinations} == {(b"", "error")}
         program, destination = map(stack.enter_context, connect(lab))

@@ -18,11 +18,16 @@ import pytest
 
 from lab import fleet, session, station
 from lab.plan import Options
-from lab.runtime import BIN
+from lab.runtime import BIN, LabError
 
 PORT = 8000
 # Of a second client, which has a `--direct` rule for its own machine.
 DIRECT_PROXY = 1089
+# Leads there too, but the client cannot see the program's socket, as if it were on another machine.
+HIDING_PROXY = 1087
+HIDE = f"""table ip hide {{ chain output {{ type nat hook output priority -100
+    tcp dport {HIDING_PROXY} redirect to :{DIRECT_PROXY}
+}}; }}"""
 PATIENCE = 120
 SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGKILL]
 
@@ -33,6 +38,7 @@ def lab(tmp_path_factory):
         with running.inside("client0"):
             # A closed program's socket is forgotten after this many seconds, in place of 60.
             Path("/proc/sys/net/ipv4/tcp_fin_timeout").write_text("2")
+        running.output("client0", ["nft", "-f", "-"], HIDE)
         running.spawn("client0", "direct", [
             *fleet.client(running), "--state", tmp_path_factory.mktemp("state"),
             "--listen", f"127.0.0.1:{DIRECT_PROXY}", "--direct", "127.0.0.1"])
@@ -42,7 +48,7 @@ def lab(tmp_path_factory):
 
 def connect(lab, proxy_port=station.PROXY_PORT, client="client0"):
     """A program's socket and its destination's. With no proxy, they are joined directly."""
-    host, name = ("client0", b"\x09127.0.0.1") if proxy_port == DIRECT_PROXY \
+    host, name = ("client0", b"\x09127.0.0.1") if proxy_port in (DIRECT_PROXY, HIDING_PROXY) \
         else ("origin", b"\17blocked.example")
     with lab.inside(host):
         listener = socket.create_server(("", PORT))
@@ -304,6 +310,24 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
     with destination:
         assert read(destination) == (b"request", "end")
         assert await_error(destination) == "error"
+
+
+@pytest.mark.parametrize("proxy_port", [DIRECT_PROXY, pytest.param(
+    HIDING_PROXY, marks=pytest.mark.xfail(strict=True, raises=LabError, reason="bug 1881"))])
+def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port):
+    """Linux would abort that after five minutes."""
+    program, destination = connect(lab, proxy_port)
+    words, sent = random.Random(1703).randbytes(50_000_000), 0
+    orphan = ["ss", "-Htn", "state", "fin-wait-1", "sport", "=", str(program.getsockname()[1])]
+    with program, suppress(TimeoutError):
+        program.settimeout(1)
+        while sent < len(words):
+            sent += program.send(words[sent:sent + 50_000])
+            time.sleep(0.005)
+    with destination:
+        lab.wait_for("client0", "direct", lambda: not lab.output("client0", orphan), 15)
+        received, end = read(destination)
+        assert (received == words[:sent], end) == (True, "end")
 
 
 def ask_until_shed(lab, destinations):

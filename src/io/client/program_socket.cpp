@@ -12,6 +12,7 @@ namespace {
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
 constexpr Duration kFirstCount = 250ms, kCountInterval = 1s;
+constexpr Duration kRescueInterval = 900ms;
 
 }  // namespace
 
@@ -39,6 +40,16 @@ void ProgramSocket::keep_alive(bool is_read) {
   const auto quiet = risks_bytes ? 0s : has_finished() ? kQuietAfterFin : kQuietBeforeProbes;
   if (std::exchange(quiet_, quiet) != quiet) {
     os::keep_alive(fd(), quiet);
+  }
+}
+
+void ProgramSocket::rescue_if_closed() {
+  if (!readable() || has_finished() || broken() || now() < next_rescue_) {
+    return;
+  }
+  next_rescue_ = now() + kRescueInterval;
+  if (const Insight other = insight(); other.closed && other.finished && backlog() > 0) {
+    os::widen_window(fd());
   }
 }
 

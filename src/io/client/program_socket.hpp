@@ -24,6 +24,9 @@ class ProgramSocket final : public TcpStream {
   void refresh();
   // Has the kernel find out if the other side has vanished. `is_read` unless its bytes must wait.
   void keep_alive(bool is_read);
+  // For one that is not being read. Linux gives a closed socket up after five minutes of a shut
+  // window, so this has the kernel move its bytes over to ours.
+  void rescue_if_closed();
   void queue(ByteView bytes);
   // Writes as much of a stream as there is room for.
   void drain(absl::FunctionRef<ByteView()> peek, absl::FunctionRef<void(size_t)> consume);
@@ -53,6 +56,7 @@ class ProgramSocket final : public TcpStream {
   bool finishing_ = false;
   bool closing_ = false;
   std::chrono::seconds quiet_ = kQuietBeforeProbes;
+  Instant next_rescue_{};
   Instant last_count_{};
   Instant next_count_ = kNever;
 };

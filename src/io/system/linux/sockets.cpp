@@ -73,6 +73,15 @@ void keep_alive(int socket, std::chrono::seconds silence) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, silence > 0s ? 1 : 0);
 }
 
+// The buffer grows to hold the low-water mark, up to a far higher limit than SO_RCVBUF's, and stays
+// so. Only a read announces the room.
+void widen_window(int socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, INT32_MAX);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+  char byte = 0;
+  recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT);
+}
+
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {
   absl::InlinedVector<iovec, 8> pieces;
   for (const MutableBytes room : rooms) {

@@ -81,6 +81,9 @@ void prepare_stream(int socket) {
 // Windows sends ten probes.
 void keep_alive(int socket, std::chrono::seconds silence) { set_keep_alive(socket, silence, 12s); }
 
+// Without insight() nobody knows when to.
+void widen_window(int /*socket*/) {}
+
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {
   std::vector<WSABUF> pieces;
   for (const MutableBytes room : rooms) {
