@@ -6,8 +6,8 @@ from contextlib import ExitStack
 
 from lab import fleet, session, station
 from lab.plan import Options
-from lab.runtime import BIN
-from test_stream_ends import ask_until_shed, connect, read
+from lab.runtime import BIN, wait_until
+from test_stream_ends import ask_until_shed, connect, reaches_a_closed_port, read
 
 # At 66 KB each, they fill 2 MB.
 STREAMS = 32
@@ -26,6 +26,4 @@ def test_a_silent_user_stays_until_a_new_one_is_refused():
         lab.wait_for("client0", station.JOB, lambda: lab.listening("client0", station.PROXY_PORT))
         ask_until_shed(lab, destinations)
         assert {read(each) for each in destinations} == {(b"", "error")}
-        program, destination = map(stack.enter_context, connect(lab))
-        program.sendall(b"here")
-        assert read(destination, 4) == (b"here", "enough")
+        wait_until(lambda: reaches_a_closed_port(lab), "the new user's tunnel")

@@ -330,15 +330,19 @@ def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port):
         assert (received == words[:sent], end) == (True, "end")
 
 
+def reaches_a_closed_port(lab):
+    with lab.inside("client0"):
+        program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
+    with program:
+        program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
+        return read(program, 12)[0][3] == 5
+
+
 def ask_until_shed(lab, destinations):
     deadline = time.monotonic() + PATIENCE
     while len(select.select(destinations, [], [], 0)[0]) < len(destinations):
         assert time.monotonic() < deadline
-        with lab.inside("client0"):
-            program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
-        with program:
-            program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
-            read(program, 12)
+        reaches_a_closed_port(lab)
         time.sleep(0.5)
 
 
