@@ -254,9 +254,10 @@ void Shard::ping(Instant now) {
   review_seats(now);
   stats.load = context_.admission.load(settings);
   count_taps(now);
-  const auto refusal = context_.admission.check_own_room(settings);
+  const auto refusal = context_.admission.check_tunnel(settings);
   const bool accepting =
-      settings.fleet().handoffs && (!refusal || context_.sessions.could_lift(*refusal));
+      settings.fleet().handoffs && (context_.admission.is_accepting(settings) ||
+                                    (refusal && context_.sessions.could_lift(*refusal)));
   note_refused_taps(now);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;

@@ -141,7 +141,7 @@ TEST_F(AdmissionTest, AFullBackplaneIsPressureButNoLoadOfTheShard) {
   EXPECT_EQ(refusals(), Refusals{});
   admission.set_full_of_chats(true);
   EXPECT_EQ(refusals(), Refusals{Outcome::kOverloaded});
-  EXPECT_EQ(admission.check_own_room(*settings), std::nullopt);
+  EXPECT_TRUE(admission.is_accepting(*settings));
 }
 
 TEST_F(AdmissionTest, StreamsThatFillTheirBuffersLeaveRoomForOtherUsers) {

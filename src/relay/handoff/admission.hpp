@@ -67,8 +67,9 @@ class Admission {
                                                     bool replaces_one = false) const;
   // What taps are told. It leaves out a full backplane: taps would send the users to idle shards,
   // whose pings would fill it further.
-  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
-                                                      bool replaces_one = false) const;
+  [[nodiscard]] bool is_accepting(const Settings& settings) const {
+    return !check_own_room(settings, false);
+  }
   // A shard with no room greets such a client too, with a surplus tunnel that takes no stream.
   [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings,
                                                      bool on_spare_flow = false) const;
@@ -112,6 +113,8 @@ class Admission {
   size_t& absent_tunnels() { return absent_tunnels_; }
 
  private:
+  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
+                                                      bool replaces_one) const;
   // The pressure but for the backplane's, and its cause.
   [[nodiscard]] std::pair<double, Outcome> worst(const Settings& settings) const;
   // A shortage of memory or time alone.
