@@ -2,7 +2,7 @@
 
 **Open. Found by** a developer (a model), as the rest of [bug 1703](bug-1703-closed-uploads-die-in-the-kernel.md).
 
-**How it shows.** A Linux program on another machine, or in a container, closes with bytes unsent. If the tunnel takes none for five minutes, its server gets a part and a reset. So it does if more is unsent than the widened buffer holds.
+**How it shows.** A Linux program on another machine, or in a container, closes with bytes unsent. If the tunnel takes none for five minutes, its server gets a part and a reset. So it does on this machine if a fast transfer has already grown the client's buffer to about half of `tcp_rmem`'s maximum, and has filled it. That was seen with direct uploads of 22 and 30 MB on loopback.
 
 **Cause.** Behind a shut window a close looks like a blocked write.
 

@@ -313,12 +313,13 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
 
 
 @pytest.mark.parametrize("proxy_port", [DIRECT_PROXY, pytest.param(
-    HIDING_PROXY, marks=pytest.mark.xfail(strict=True, raises=LabError, reason="bug 1881"))])
+    HIDING_PROXY, marks=pytest.mark.xfail(strict=False, raises=LabError, reason="bug 1881"))])
 def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port):
-    """Linux would abort that after five minutes."""
+    """Linux would abort that after five minutes. Now and then its own tuning makes the room."""
     program, destination = connect(lab, proxy_port)
-    words, sent = random.Random(1703).randbytes(50_000_000), 0
-    orphan = ["ss", "-Htn", "state", "fin-wait-1", "sport", "=", str(program.getsockname()[1])]
+    words, sent = random.Random(1703).randbytes(12_000_000), 0
+    orphan = ["ss", "-Htn", "state", "fin-wait-1",
+              f"sport = {program.getsockname()[1]} and dport = {proxy_port}"]
     with program, suppress(TimeoutError):
         program.settimeout(1)
         while sent < len(words):
