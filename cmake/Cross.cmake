@@ -9,14 +9,17 @@ add_link_options(-s LINKER:--gc-sections)
 add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL SODIUM_STATIC NGHTTP2_STATICLIB
                         ASIO_HAS_STD_INVOKE_RESULT BOOST_ASIO_HAS_STD_INVOKE_RESULT)
 # As _GLIBCXX_ASSERTIONS, for this C++ library.
-add_compile_options(-U_LIBCPP_HARDENING_MODE -D_LIBCPP_HARDENING_MODE=_LIBCPP_HARDENING_MODE_FAST)
+add_compile_definitions(_LIBCPP_HARDENING_MODE=_LIBCPP_HARDENING_MODE_FAST)
 if(WIN32)
   add_compile_definitions(WIN32_LEAN_AND_MEAN NOMINMAX NOGDI ASIO_SEPARATE_COMPILATION)
   include_directories(SYSTEM ${PROJECT_SOURCE_DIR}/src/wire/windows)
   set(CMAKE_CXX_STANDARD_LIBRARIES "-lws2_32 -lmswsock -lcrypt32 -lbcrypt -lntdll")
+  add_link_options(LINKER:--stack,16777216)
 else()
   # Asio looks for timerfd only in glibc. Without it, every timer is rounded to a millisecond.
   add_compile_definitions(ASIO_HAS_TIMERFD _LARGEFILE64_SOURCE)
+  # musl gives a thread 128 KB otherwise.
+  add_link_options(LINKER:-z,stack-size=16777216)
 endif()
 
 foreach(headers_only fmt::fmt spdlog::spdlog CLI11::CLI11 nlohmann_json::nlohmann_json)

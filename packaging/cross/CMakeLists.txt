@@ -11,15 +11,12 @@ foreach(package libabsl-dev libasio-dev libbrotli-dev libcli11-dev libfmt-dev li
   install(FILES /usr/share/doc/${package}/copyright DESTINATION licences RENAME ${name}
           COMPONENT archive)
 endforeach()
-set(zig ${REFRACT_CROSS}/zig/env/lib/zig)
-install(FILES ${zig}/libcxx/LICENSE.TXT DESTINATION licences RENAME libc++ COMPONENT archive)
+install(DIRECTORY ${CMAKE_FIND_ROOT_PATH}/licences DESTINATION . COMPONENT archive)
 
 if(WIN32)
-  install(FILES ${zig}/libc/mingw/COPYING DESTINATION licences RENAME mingw-w64 COMPONENT archive)
   set(CPACK_GENERATOR ZIP)
   set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_windows_x86-64)
 else()
-  install(FILES ${zig}/libc/musl/COPYRIGHT DESTINATION licences RENAME musl COMPONENT archive)
   install(PROGRAMS ../refract-browser ../refract-device DESTINATION . COMPONENT archive)
   install(FILES ../systemd/refract-device.service ../systemd/refract-device-block.service
           DESTINATION . COMPONENT archive)

@@ -1,12 +1,12 @@
 #!/bin/bash
 # usage: packaging/cross/libraries.sh [TARGET]
 # Makes build/cross/TARGET/root: compilers for that system, and the client's libraries, static, from
-# Debian's source packages. zig is clang with other systems' C and C++ libraries.
-# With no target it only fetches what all of them need.
+# Debian's source packages. With no target it only fetches what all of them need.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-top=$PWD/build/cross
+here=$PWD/packaging/cross top=$PWD/build/cross
 mkdir -p "$top"
+source "$here/runtimes.sh"
 
 # once FOLDER COMMAND...: runs the command in a new folder, unless it has succeeded there before.
 once() {
@@ -18,11 +18,6 @@ once() {
   touch "$1.done"
 }
 
-install_zig() {
-  command -v micromamba || { echo "micromamba is needed, to get zig from conda-forge" && false; }
-  micromamba create -y -p "$PWD/env" --override-channels -c conda-forge zig=0.15.2
-}
-
 # From this machine's mirror, with lists of our own, so that apt's settings stay as they are.
 fetch_sources() {
   mkdir -p apt/lists/partial
@@ -32,8 +27,16 @@ fetch_sources() {
     -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt")
   "${apt[@]}" update
   "${apt[@]}" source abseil brotli libsodium nghttp2 openssl zlib
-  # Debian adds -latomic, with flags that zig's linker lacks. No 64-bit system needs it.
+  "${apt[@]}" source --download-only llvm-toolchain-19
+  mkdir llvm
+  tar -xf llvm-toolchain-19_*.orig.tar.* -C llvm --strip-components 1 --no-wildcards-match-slash \
+    --wildcards '*'/{cmake,compiler-rt,libc,libcxx,libcxxabi,libunwind,llvm/cmake,runtimes}
+  # Debian adds -latomic, which no 64-bit system needs.
   sed -i /--push-state/d abseil-*/absl/copts/AbseilConfigureCopts.cmake
+  # From Debian 13: the older MinGW has no stack protector, and the older musl no DNS by TCP.
+  sed -i -n 's/ bookworm / trixie /p' apt/sources.list
+  "${apt[@]}" update
+  "${apt[@]}" source mingw-w64 musl
 }
 
 build_openssl() {
@@ -51,31 +54,26 @@ build_openssl() {
 build_sodium() {
   cp -a "$top"/sources/libsodium-*/. .
   autoreconf -fi
-  # To try each of these flags, zig would build its whole C library anew.
-  ./configure --host="$host" CFLAGS="-O2 -fPIC" --prefix="$root" --disable-shared \
-    ax_cv_check_cflags___m{mmx,sse2,sse3,ssse3,sse4_1,avx,avx2,avx512f,aes,pclmul,rdrnd}=$x86
+  ./configure --host="$host" CFLAGS="-O2 -fPIC" --prefix="$root" --disable-shared
   make -j"$(nproc)" -C src install
   cp libsodium.pc "$root/lib/pkgconfig"
 }
 
-once "$top/zig" install_zig
 once "$top/sources" fetch_sources
 (($#)) || exit 0
 
 target=$1
 root=$top/$target/root
 case $target in
-  x86_64-windows-gnu) host=x86_64-w64-mingw32 openssl=mingw64 x86=yes ;;
-  aarch64-linux-musl) host=$target openssl=linux-aarch64 x86=no ;;
+  x86_64-windows-gnu) host=x86_64-w64-mingw32 openssl=mingw64 libc=mingw musl=OFF ;;
+  aarch64-linux-musl) host=$target openssl=linux-aarch64 libc=musl musl=ON ;;
   *) echo "there is no build for $target" >&2 && exit 2 ;;
 esac
-mkdir -p "$root"/{bin,include,lib/pkgconfig}
-for tool in cc c++; do
-  printf '#!/bin/sh\nZIG_GLOBAL_CACHE_DIR="%s" exec "%s" %s -target %s -g0 "$@"\n' \
-    "$top/zig/cache" "$top/zig/env/bin/zig" $tool "$target" >"$root/bin/$tool"
-  chmod +x "$root/bin/$tool"
-done
+mkdir -p "$root"/{bin,include,lib/pkgconfig,licences}
+make_compilers
 export CC=$root/bin/cc AR=llvm-ar-19 RANLIB=llvm-ranlib-19 NM=llvm-nm-19 STRIP=llvm-strip-19
+once "$top/$target/libc" build_$libc
+once "$top/$target/libc++" build_libcxx -DLIBCXX_HAS_MUSL_LIBC=$musl
 once "$top/$target/openssl" build_openssl
 once "$top/$target/sodium" build_sodium
 # These are only headers, and the same for every system.
