@@ -6,4 +6,4 @@
 
 **No fix has been tried since.** The [threat model](../docs/threat-model.md) has each case.
 
-**Test.** None.
+**Test.** `CallTest.TheRateOfVisitsDoesNotShowACall` is expected to fail. The other cases have none.

@@ -6,4 +6,4 @@
 
 **No fix has been tried since.** Some slow handshakes within those limits were refused too, and not traced.
 
-**Test.** None.
+**Test.** `SlowHandshake.SoIsOneBehindHalfAMinute` is expected to fail. The other cases have none.

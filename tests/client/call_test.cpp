@@ -94,6 +94,11 @@ TEST_F(DownloadsOnly, ACallsLargeDatagramsAreOnTime) {
   KNOWN_BUG(1470, { EXPECT_GE(in_time(up_), 950); });
 }
 
+TEST_F(CallTest, TheRateOfVisitsDoesNotShowACall) {
+  const size_t idle = run(30s);
+  KNOWN_BUG(1508, { EXPECT_LE(talk(30s), 2 * idle); });
+}
+
 TEST_F(CallTest, OneWhoOnlyListensGetsACallsRoomToo) {
   talk(5s, false);
   talk(10s, false);

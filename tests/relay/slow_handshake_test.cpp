@@ -1,5 +1,6 @@
 // Users whose handshakes take seconds: behind a full queue or an MTU black hole, or far away.
 
+#include "known_bug.hpp"
 #include "relay/handoff_fixture.hpp"
 
 namespace refract::relay {
@@ -20,6 +21,12 @@ TEST_F(SlowHandshake, IsServedBehindSecondsOfQueue) {
   talk.uplink_queue = 9s;
   talk.offer_in_time();
   EXPECT_EQ(rig.take<Claim>().size(), 1);
+}
+
+TEST_F(SlowHandshake, SoIsOneBehindHalfAMinute) {
+  talk.uplink_queue = 30s;
+  talk.offer_in_time();
+  KNOWN_BUG(1510, { EXPECT_EQ(rig.take<Claim>().size(), 1); });
 }
 
 TEST_F(SlowHandshake, IsGivenUpInTheEnd) {
