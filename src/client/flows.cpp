@@ -174,7 +174,7 @@ Supply Flows::supply_of(const Session& session, Instant now) const {
   return supply;
 }
 
-float Flows::load(Instant now) const {
+Flows::Shares Flows::load(Instant now) const {
   constexpr Duration kSpan = 560ms;
   Forecast coming;
   uint64_t queued = 0;
@@ -184,9 +184,19 @@ float Flows::load(Instant now) const {
     }
     queued += flow->unanswered();
   }
-  return std::max((static_cast<float>(queued) + total(coming.up, kSpan)) / link.up.rate(),
-                  total(coming.down, kSpan) / link.down.rate()) /
-         ratio(kSpan, 1s);
+  const float seconds = ratio(kSpan, 1s);
+  return {.up = (static_cast<float>(queued) + total(coming.up, kSpan)) / link.up.rate() / seconds,
+          .down = total(coming.down, kSpan) / link.down.rate() / seconds};
+}
+
+bool Flows::would_queue(const Decoy& decoy, Instant now) const {
+  // In bytes and not in time: a link that is spared seems slower, and more visits would then wait.
+  constexpr float kLeastUpload = 150e3;
+  constexpr float kMostBusy = 0.3F;
+  const float up = decoy.deck().mean([](const Card& card) { return total(card.forecast.up); });
+  const auto last = flows_.find(decoy.last_flow);
+  return up >= kLeastUpload && last != flows_.end() &&
+         now - last->second->started() < kLongestSilence && load(now).up > kMostBusy;
 }
 
 std::vector<Duration> Flows::room_times(const Session& session, float bytes, Instant now) const {

@@ -49,8 +49,16 @@ class Flows {
   // A flow that asks for a new tunnel has connected, and its answer is not yet due.
   [[nodiscard]] bool expects_greeting(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
-  // The share of the link's next half second that they will fill, in its fuller direction.
-  [[nodiscard]] float load(Instant now) const;
+  // The share of the link's next half second that they will fill.
+  struct Shares {
+    float up;
+    float down;
+
+    [[nodiscard]] float most() const { return std::max(up, down); }
+  };
+  [[nodiscard]] Shares load(Instant now) const;
+  // A visit to it is an upload, and would begin behind another, which ordinary ones seldom do.
+  [[nodiscard]] bool would_queue(const Decoy& decoy, Instant now) const;
   // As in Timeline, of all its flows and in order.
   [[nodiscard]] std::vector<Duration> room_times(const Session& session, float bytes,
                                                  Instant now) const;

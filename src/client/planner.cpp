@@ -372,7 +372,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   }
   if (scheduler_.most_busy && session->doubted == kNever &&
       now - session->last_started < kLongestSilence &&
-      parts_.flows.load(now) > *scheduler_.most_busy) {
+      parts_.flows.load(now).most() > *scheduler_.most_busy) {
     return;
   }
   if (const auto pick = choose(*session, needs, now); pick && !parts_.flows.is_busy(*pick->decoy)) {
@@ -458,8 +458,17 @@ std::optional<Pick> Planner::choose_carrier(Session& session, Needs needs, const
     const auto comparison = session.tunnel->awaited() > kCalmBacklog
                                 ? parts_.rates.take_comparison(decoys)
                                 : std::nullopt;
-    return comparison ? comparison
-                      : scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
+    if (comparison) {
+      return comparison;
+    }
+    Demand demand = demand_of(session, supply, now);
+    if (auto pick = scheduler_.choose(demand, supply.room, decoys);
+        !pick || scheduler_.most_busy || !parts_.flows.would_queue(*pick->decoy, now)) {
+      return pick;
+    }
+    demand.up = 0;
+    demand.expected.up = {};
+    return scheduler_.choose(demand, supply.room, decoys);
   }
   const bool asks = needs.answer && !supply.speaking && now - session.last_started > kTurnInterval;
   return asks ? next_in_turn(decoys) : std::nullopt;

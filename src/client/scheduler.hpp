@@ -39,7 +39,8 @@ struct Scheduler {
   Duration spacing = 3ms;
   // Flows that start together meet each other's queue, which ordinary ones seldom do. So one waits,
   // for a while, as long as the others will fill more than this share of the link either way.
-  // It is off, since pages take longer. Set it for people at high risk. See journal/busy-link.md.
+  // Unset, only an upload waits for another, since pages would take longer. Set it for people at
+  // high risk. See journal/busy-link.md.
   std::optional<float> most_busy;
   // The bytes an hour that listening and small talk may cost.
   float idle_budget = 100e6;

@@ -207,7 +207,7 @@ TEST(Client, LeavesAPlainVisitWhoseAnswerHasGrown) {
   EXPECT_LT(on_the_wire(world), 4'000'000);
 }
 
-TEST(Client, StartsNoFlowBehindAnUploadIfItsLinkMustNotBeBusy) {
+TEST(Client, StartsNoFlowBehindAnUpload) {
   const auto most_flows = [](std::optional<float> most_busy) {
     World world({site({.upload = 400'000, .download = 1000, .calls = 1})}, 1,
                 {.most_busy = most_busy});
@@ -222,7 +222,9 @@ TEST(Client, StartsNoFlowBehindAnUploadIfItsLinkMustNotBeBusy) {
     });
     return most;
   };
-  EXPECT_THAT(most_flows(0.05F), testing::AllOf(testing::Gt(0), testing::Le(most_flows({}) / 2)));
+  const auto are_few = testing::AllOf(testing::Gt(0), testing::Le(most_flows(1000) / 2));
+  EXPECT_THAT(most_flows(0.05F), are_few);
+  EXPECT_THAT(most_flows({}), are_few);
 }
 
 TEST(Client, KeepsItsSpacingWhileItSeeksOrReplacesATunnel) {
