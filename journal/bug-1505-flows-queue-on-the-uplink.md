@@ -1,9 +1,11 @@
-# Bug 1505: a page's flows queue on the user's uplink (open)
+# Bug 1505: a page's flows queue on the user's uplink (fixed for uploads)
 
 **Found by** models, in checks of 0.5.0 and earlier, and once listed as K7.
 
 **How it shows.** That queue alone gave the classifier 68% on uploads ([busy-link](busy-link.md)).
 
-**No fix has been tried since.** `--most-busy` hides it, but is off. The lead is to make it the default for uploads alone.
+**Fix.** By default [no upload starts behind another](busy-link.md#uploads-alone-by-default). Other visits can still meet an upload's queue, or each other's, unless `--most-busy` is set.
 
-**Test.** None of its own. It adds to [bug 1's](classifier.md) expected failure.
+**Cost.** Large uploads take a third longer.
+
+**Test.** `Client.StartsNoFlowBehindAnUpload`. What is left adds to [bug 1's](classifier.md) expected failure.

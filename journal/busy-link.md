@@ -38,4 +38,22 @@ The whole lab had three cores, so the relays' lateness is the strongest feature 
 | 0.3 | 68.2 | 67 | 51.0 | 54 | 4.1 |
 | 0.1 | 69.4 | 66 | 52.3 | 55 | 4.8 |
 
-The queue no longer shows at 0.3, and 0.1 gains nothing more. Nearly all of the gain is on `photos`, so a rule for uploading visits alone might be cheap enough for the default. It was not tried, and the cost to uploads and calls was not measured.
+The queue no longer shows at 0.3, and 0.1 gains nothing more. Nearly all of the gain is on `photos`.
+
+## Uploads alone, by default
+
+A known tell should need no option. Four rules were tried at a share of 0.3.
+
+| Rule | Result |
+|---|---|
+| Every start waits for the uplink | `photos` fell from 80 to 62%, but calls were late, and an upload of 5 MB took 11.1 s in place of 6.2 |
+| Only a start of an upload waits | A bundle came late, as the held choice kept all others back. Uploads stayed slow after refusals |
+| The scheduler then chooses again, as if nothing waited upward | Still slow after refusals: 27 flows in 20 s, against 119. A visit counted as an upload by its time on the link. The likely cause is that a spared link seems slower |
+| **The same, where a mean visit has room for 150 KB upward** | The client's tests pass unchanged |
+
+| `--clients 14 --routes split --seconds 260 --seed 204881`, two turns, 12 cores of a busy machine | All features | `photos` | Median page |
+|---|---|---|---|
+| Off, 2,470 flows | 70.5% | 75 | 3.6 s |
+| On, 2,352 flows | 68.9 | 60 | 3.6 |
+
+The two overall scores lie within each other's 95% intervals. In the pages model, pages are unchanged. 16 uploads of 5 MB took 8.2 s in place of 6.2 at the median, and 13.5 in place of 9.8 at the 90th percentile, for 7% fewer bytes.

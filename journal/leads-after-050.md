@@ -15,6 +15,8 @@ After that of 1004, 4 of 84 refracted flows ended in a RST, and none of 166 ordi
 
 `./run bench relay --seed 9107 --only connections --seconds 3` ran in turn on an idle 32-core AMD EPYC. f41f8b92 made 844, 786 and 885 connections a second on a core, and 98dc3047 made 842, 748 and 808.
 
+The classifier's small test had scored 93 to 97% on shared cores. With 12 cores, `--quick --clients 12 --seconds 120 --seed 418207` gave 69.1% at 0c79bfe6 and 71.6% at f41f8b92, each good to 4 points.
+
 One check is looser than it was: the lab's test of a stopped client forces a deserted destination's reset by a shortage, and leaves the horizon to unit tests and the promise check.
 With the leases went the only test of the simulator whose clocks drift.
 
@@ -42,4 +44,3 @@ Testers and developers (models) suspected these by reading. None has been shown.
   `RES_OPTIONS` does nothing for a browser behind nscd or nss-resolve. A burst may break a tunnel under a very low `streams_per_tunnel`.
 - **Tap.** At the smallest table, handoffs fell from 15 a second to 3 after 200 s, perhaps since the remnants were full.
 - **Operator.** A site that drops all requests but its front page was learned again with 2 KB a visit. An edit may drop a tap whose drain has not ended. An older fleet file may list a profile of POSTs after the consent has ended.
-- **Classifier.** Its small test scored 93 to 97% in five runs on shared cores. Nobody has compared that with 0.5.0.

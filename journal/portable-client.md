@@ -9,7 +9,8 @@ The client ran only on Debian for x86-64, and its users have Windows laptops and
 |---|---|---|
 | MinGW's g++ 12, for Windows | Debian has it | Its paths garbled Cyrillic and Persian names. A second compiler to please. |
 | Debian's arm64 libraries with static glibc | No library to build | It calls `rseq` and `set_robust_list`, for which Android kills a program. Not built again after the trial. |
-| **zig 0.15.2 for both** | One clang, with musl or the UCRT, and libc++ | It needs conda-forge. It rebuilds its C library for each `-m` flag that a `configure` tries: 40 s each on two busy cores, until the answers were given in advance. |
+| zig 0.15.2 for both, last in 0c79bfe6 | One clang, with musl or the UCRT, and libc++ | It needs conda-forge, and so micromamba, which Debian lacks. It rebuilds its C library for each `-m` flag that a `configure` tries: 40 s each on two busy cores, until the answers were given in advance. |
+| **Debian's clang 19, with musl or MinGW's UCRT, and libc++, built from source** | The same libraries, and a bare Debian 12 has all that it takes | About five core-minutes more. Debian 12's MinGW 10 clashes with clang's `__cpuidex`, so that and musl come from Debian 13's sources. zig had set the stacks to 16 MB, which we now do. |
 
 A manifest sets the code page to UTF-8, so no code converts names. That needs Windows 10, version 1903.
 

@@ -32,7 +32,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 | B9 | Tests of the client left the default cookies and budget | Unchanged. By reading, the sites with no cookie are in tests of having no room upward, and other tests cover the default budget |
 | B10 | Two tests of admission were deleted | They were back before the release, one as bug 762's |
 | B11 | A reader that never reads need not get its error unread | Stays: a reset must follow the bytes before it |
-| B12 | Three benchmarks became easier | Each says so. The default persona still has no score since 0.3.0 |
+| B12 | Three benchmarks became easier | Each says so. The default persona [has a new score](../docs/classifier.md#measured) |
 | B13 | Tests were deleted or eased | Each was replaced, or strict again, before the release |
 
 ## Checks that could not fail
@@ -52,7 +52,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 
 | | What | Outcome |
 |---|---|---|
-| D1 | Nothing installs micromamba | **Open:** Debian 12 has no such package |
+| D1 | Nothing installs micromamba | It is [no longer needed](portable-client.md#the-compiler). A bare root also lacked `openssl` (bug 1920) |
 | D2 | Linux 6.18 will leave the backports | The next series is then taken, from the machine's own mirror |
 | D3 | A cold run builds the client for two more systems | Stays, since those packages would otherwise go untested. It runs beside the unit tests |
 | D4 | A test of streams' ends failed once under Wine | It now prints each story and what differed. The cause is still only likely bug 825 |
