@@ -151,6 +151,8 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [final-check-of-050](final-check-of-050.md): Every check and timing on the finished 0.5.0
 - [leads-after-050](leads-after-050.md): A record of 0.5.0, and suspicions that nobody has tried
 - [promise-check-of-service](promise-check-of-service.md): The check's parts for HTTP, UDP, outages and recovery
+- [refusals-in-the-checks](refusals-in-the-checks.md): Why the check has thousands of refused streams
+- [simulator-after-the-fixes](simulator-after-the-fixes.md): Two million handoffs, and what failed
 - [weakened-checks-of-050](weakened-checks-of-050.md): Each check that 0.5.0 had eased, and what became of it
 - [review](review.md): A model's trial of the guides, and review of the code
 - [newcomer-trial](newcomer-trial.md): A model's set-up from the packages and guides alone
