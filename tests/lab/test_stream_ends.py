@@ -190,7 +190,7 @@ class Story:
 def stopped(lab, tmp_path_factory):
     """For each signal, both ends of a download whose client it stopped."""
     ends = {}
-    for port, how in enumerate(SIGNALS, 1090):
+    for port, how in enumerate(SIGNALS, 1091):
         lab.spawn("client0", how.name, [
             "prlimit", "--core=0", *fleet.client(lab), "--state", tmp_path_factory.mktemp("state"),
             "--listen", f"127.0.0.1:{port}"])
