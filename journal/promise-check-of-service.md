@@ -55,3 +55,14 @@ Up to six labs shared six cores, so most had fewer clients or seconds than a who
 | `egress` 15 | 13 | 5,830; 18,040; 324 | 17 `died_without_cause`, all within 3 s in which other work had stalled the links for over 2 s. Eight were `spoke_after_reset` too, which is bug 1544 |
 | `egress` 15, with no such stall | 13 | 4,931; 17,736; 325 | Nothing |
 | `ends` 4 | 3 | 609; 1,230; 0 | Nothing, under the stricter rule for killed clients |
+
+## All eight at full size
+
+`--labs 2 --seed 582019 --part crowd outages overload udp egress http direct defaults` ran at 0c79bfe6, with six cores for each lab on a busy machine, whose links once stood for up to 8 s.
+It had 24,842 handoffs and 88,834 streams, and no leak, wrong byte, lost stream, harmed ordinary flow or odd packet. It failed by waits.
+
+| Cases | Where | Cause |
+|---|---|---|
+| 14 `long_wait` | `defaults`, `egress`, `outages`, `overload`, `udp` | All of the narrow user, whose uploads moved: bug 314 |
+| 4 `long_wait`, 3 `silent_cut` | `crowd` | Large transfers that wait for turns: bugs 1523 and 1530. After those were eased the seed had 2 and 4, and 47 untraced refusals |
+| 1 `silent_cut` | `direct` | A direct stream had all its bytes and no reset, with no fault near. No capture was kept. It fits a reset that the link lost, as in [bug 1841](bug-1841-a-test-waits-for-a-lost-reset.md), where plain TCP waits too |
