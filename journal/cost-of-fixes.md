@@ -160,3 +160,16 @@ The host was busy: *wait* is the seconds for which the VM's cores waited for it.
 
 No rate of either was within the limits, and **no gain in capacity is shown**, though a tape's replay takes 0.82 of its old time. Past capacity the new shard leaves far fewer flows plain, but twice fell to 14 to 16 pages a second, once with little wait.
 That was not traced. Seats may let in more than a real shard can carry: they were fitted in the simulator. The two measures of the taps' time differ by up to a third, which is also untraced, so compare only like with like.
+
+## The tap after 0.5.0
+
+`./run bench tap --only standard --rounds 1 --seed 40913`, three runs of each commit in turn, on a 32-core AMD EPYC VM with Linux 6.18.44. No frame was harmed.
+Flat out, the later tap carries about two points less of the wire's rate. Its second run, in which the VM waited longest, missed P3's 50 µs.
+
+| | f41f8b92 | a1f01c0a |
+|---|---|---|
+| The VM's wait for its host, s | 8, 8, 7 | 2, 23, 1 |
+| Added at p99, µs | 34.5, 42.4, 34.4 | 38.9, 59.9, 36.8 |
+| Flat out, % of the wire | 67.6, 66.7, 69.2 | 66.2, 65.4, 66.2 |
+| Tags found, % | 100, 99.95, 100 | 100, 90.6, 100 |
+| Memory, MB | 3,482 | 3,568 |
