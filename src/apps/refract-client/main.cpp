@@ -199,7 +199,8 @@ int main(int argc, char** argv) {
          "The least time between two visits' starts. Higher hides bursts, and slows pages [3]")
       ->check(CLI::Range(3, 2000))
       ->type_name("MILLISECONDS");
-  // At 0.3 the classifier scored 68.2% against 71.8%. Off, since the median page then took 7 to 30% longer. Set it at high risk. See journal/busy-link.md.
+  // At 0.3 the classifier scored 68.2% against 71.8%. Off, since the median page then took 7 to 30%
+  // longer. Set it at high risk. See journal/busy-link.md.
   app.add_option("--most-busy", scheduler.most_busy,
                  "Visits wait while others fill this much of the link. Lower hides better, and "
                  "slows pages; at high risk, try 0.3")
