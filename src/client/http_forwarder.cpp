@@ -144,12 +144,16 @@ Bytes HttpForwarder::read_end(bool has_begun) {
              : stop_waiting();
 }
 
-// Java repeats a request that has drawn nothing but a 100. A byte that is held back stays so: with
+// Java repeats a request that has drawn nothing but a 100. The last byte of a 2xx stays held: with
 // a whole answer, curl would take its cut upload for a success.
-Bytes HttpForwarder::read_reset() {
-  return stage_ == Stage::kHead && has_hidden_answer_
-             ? refuse("The site reset the connection without a final answer.")
-             : Bytes();
+Bytes HttpForwarder::read_failure(tunnel::Ending ending) {
+  if (ending != tunnel::Ending::kReset) {
+    return {};
+  }
+  if (stage_ == Stage::kHead && has_hidden_answer_) {
+    return refuse("The site reset the connection without a final answer.");
+  }
+  return may_wait_in_vain() ? stop_waiting() : Bytes();
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {

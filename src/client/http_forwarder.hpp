@@ -33,8 +33,8 @@ class HttpForwarder {
   Bytes read_answer(ByteView from_site);
   // The same for the site's clean end. `has_begun` if the program has had the start of an answer.
   Bytes read_end(bool has_begun = false);
-  // And for its reset.
-  Bytes read_reset();
+  // And for any other end of the stream.
+  Bytes read_failure(tunnel::Ending ending);
   // The answer's end waits for an upload that some programs give up at such an answer's head.
   [[nodiscard]] bool may_wait_in_vain() const {
     return !last_byte_.empty() && answer_.head().status / 100 != 2;

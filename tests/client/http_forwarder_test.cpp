@@ -187,6 +187,27 @@ TEST_P(Forwarder, NorARedirectionToItsResult) {
   EXPECT_EQ(http().read_answer({}), Bytes{'k'});
 }
 
+TEST_P(Forwarder, ASitesResetEndsAnEarlyRedirectionButNoSuccess) {
+  for (const std::string status : {"200", "302", "303"}) {
+    ask(kChunked);
+    answer("HTTP/1.1 " + status + " So\r\nContent-Length: 0\r\n\r\n");
+    EXPECT_EQ(http().read_failure(tunnel::Ending::kReset), status == "200" ? Bytes() : Bytes{'\n'});
+    EXPECT_EQ(http().has_answered(), status != "200");
+  }
+}
+
+TEST_P(Forwarder, OnlyTheSitesOwnResetBecomesAnAnswer) {
+  for (const char* status : {"102 Processing", "303 See\r\nContent-Length: 0"}) {
+    for (const auto ending :
+         {tunnel::Ending::kReset, tunnel::Ending::kTunnelLost, tunnel::Ending::kOverLimit}) {
+      ask(kChunked);
+      answer(std::string("HTTP/1.1 ") + status + "\r\n\r\n");
+      EXPECT_EQ(http().read_failure(ending).empty(), ending != tunnel::Ending::kReset) << status;
+      EXPECT_EQ(http().has_answered(), ending == tunnel::Ending::kReset) << status;
+    }
+  }
+}
+
 TEST_P(Forwarder, AProgramThatSendsUntilItHasAWholeAnswerGetsOne) {
   ask(kChunked);
   const std::string passed = answer("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok");

@@ -245,7 +245,8 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
   }
   answer(http.read_answer({}));
   if (const auto ending = router.ending(*stream_)) {
-    answer(ending == Ending::kFinished ? http.read_end(sent_ahead_ > 0) : http.read_reset());
+    answer(ending == Ending::kFinished ? http.read_end(sent_ahead_ > 0)
+                                       : http.read_failure(*ending));
   }
   if (http.may_wait_in_vain() && !program_.readable()) {
     upload_due_ = std::min(upload_due_, now() + kLongestUploadPause);
