@@ -7,7 +7,7 @@
 **Cause.** A tap took a SYN, or the SYN-ACK that it draws, as proof that the old client had gone.
 
 **Fix.** After a SYN the entry is only *half-open*. What answers that SYN passes as before, but a segment that is surely the old client's still goes to a relay. That resets it, as a decoy with a half-open connection would.
-The ports have a new connection once a segment crosses that acknowledges something and is of neither old socket. A SYN alone still counts in two cases:
+The ports have a new connection once a segment crosses that acknowledges something and is of neither old socket, unless it is the decoy's bare ACK (bug 1944). A SYN alone still counts in two cases:
 
 - Its number is within 320 KiB of the old client's, or among those of its last 16 MiB, and no timestamp can tell the two apart. A real connection would else be reset.
 - The client had sent its FIN, and the entry lives. The owner may then answer from a TIME-WAIT that the SYN would have ended.

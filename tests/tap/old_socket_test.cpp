@@ -234,6 +234,25 @@ TEST_P(OldSocket, NorDoesOneWithTheSleepersOwnNumber) {
   EXPECT_TRUE(passes(Side::kClient, client_echoing(285s))) << "a connection that has wrapped";
 }
 
+TEST_P(OldSocket, NorDoesASecondThatTheDecoyAnswersWithABareAck) {
+  sleep_after(client_echoing(0s), 285s);
+  forge_syn(kLater);
+  EXPECT_TRUE(passes(Side::kClient, flow.packet(Side::kClient, tcp::kSyn, 2 * kLater, 0)));
+  EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, kLater + 1, kLater + 1)));
+  expect_client_reset(client_echoing(0s));
+}
+
+TEST_P(OldSocket, TheDecoysDataOrFinShowsANewSocket) {
+  for (const bool is_fin : {false, true}) {
+    ++flow.id.key.client.port;
+    sleep_after(client_echoing(0s), 285s);
+    forge_syn(kLater);
+    const Bytes fin = flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, kLater + 1, kLater + 1);
+    EXPECT_TRUE(passes(Side::kDecoy, is_fin ? fin : later_data()));
+    EXPECT_TRUE(passes(Side::kClient, client_echoing(0s)));
+  }
+}
+
 TEST_P(OldSocket, NorDoesOneThatAForgedAckFollows) {
   sleep_after(client_echoing(0s), 285s);
   forge_syn(kLater);

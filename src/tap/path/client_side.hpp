@@ -244,9 +244,11 @@ inline void note_later_syn(Entry& entry, const Layout& layout, Instant now) {
 }
 
 // For a half-open entry, and a packet that is of neither old socket. Once the decoy may have a new
-// socket, it would not reset the old client, and so no relay may.
-inline void note_later_segment(Entry& entry, const Layout& layout) {
-  if ((layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) == Layout::kAck) {
+// socket, it would not reset the old client, and so no relay may. Its bare ACK shows none: that is
+// how a half-open connection answers a second SYN.
+inline void note_later_segment(Entry& entry, const Layout& layout, Side side) {
+  if ((layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) == Layout::kAck &&
+      (side == Side::kClient || layout.seq_end() != layout.seq)) {
     entry.half_open = false;
     entry.superseded = true;
   }

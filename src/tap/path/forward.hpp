@@ -211,7 +211,7 @@ inline Verdict forward_located(Host& host, Side side) {
   if (entry != nullptr) {
     const Instant now = host.now();
     if (entry->half_open && !is_of_old_socket(host.scratch, *entry, side, now)) {
-      note_later_segment(*entry, layout);
+      note_later_segment(*entry, layout, side);
     }
     if (!entry->is_live(now)) {
       revive_for_old_socket(host.scratch, *entry, side, now);
