@@ -189,6 +189,28 @@ TEST_F(AbsenceTest, AfterTheShardsOwnOutageUsersHaveTimeToComeBack) {
   }
 }
 
+TEST_F(AbsenceTest, OutagesThatRecurSpareNobodyWhoHadLeftBefore) {
+  connect();
+  context.admission.set_descriptors(1);
+  for (int outage = 0; outage < 6; ++outage) {
+    wait(20s);
+    context.sessions.absentees().note_arrival(now);
+  }
+  EXPECT_EQ(resets(), 0);
+  new_user_asks();
+  EXPECT_EQ(resets(), 1);
+}
+
+TEST_F(AbsenceTest, ANewcomerGetsTheRoomOfTheOnlyUserAtOnceIfThatHasLongGone) {
+  context.sessions.absentees().note_arrival(now);
+  connect();
+  context.admission.set_descriptors(1);
+  wait(2min);
+  context.sessions.absentees().note_arrival(now);
+  new_user_asks();
+  KNOWN_BUG(1900, { EXPECT_EQ(resets(), 1); });
+}
+
 TEST_F(AbsenceTest, AStoppedClientsUploadsArriveHoweverFullItsTunnelAndItsShardAre) {
   client->send_message(tunnel::MessageType::kPlaces, Writer().u32(16).view());
   for (int count = 0; count < 16; ++count) {
@@ -233,7 +255,7 @@ TEST_F(AbsenceTest, AUserInLineForWantOfMemoryGetsThatOfAnAbsentOne) {
   wait(2min);
   next_user();
   for (; !context.seats.rations(); wait(10ms)) {
-    context.seats.review(1.2, now, Seats::Scarce::kRoom);
+    std::ignore = context.seats.review(1.2, now, Seats::Scarce::kRoom);
   }
   context.sessions.reseat(context.seats, now);
   EXPECT_EQ(session->admit_flow(false, now), std::nullopt);
