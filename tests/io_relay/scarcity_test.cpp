@@ -76,6 +76,32 @@ TEST_F(Scarcity, ConnectionsInTimeWaitTakeNoPort) {
   });
 }
 
+TEST_F(Scarcity, AnOlderConnectionWithinTheHostIsNotTakenForALoop) {
+  on_a_small_host([&] {
+    // The host's own service ends first, and so keeps a TIME-WAIT for each of these ports.
+    for (int count = 0; count < 10; ++count) {
+      const auto ours = dial().socket;
+      ASSERT_TRUE(ours);
+      take();
+      ASSERT_TRUE(poll_until(poller, [&] { return ours->has_finished(); }));
+      ours->finish();
+      ours->close();
+    }
+    const Endpoint site{IpAddress::parse("127.0.0.2").value(), 443};
+    const auto address = SocketAddress::of(site);
+    server = Descriptor(socket(AF_INET, SOCK_STREAM, 0));
+    ASSERT_EQ(bind(server.get(), &address.any, address.size()), 0);
+    listen(server.get(), 1000);
+    for (size_t count = 0; count < kPorts; ++count) {
+      const auto ours = dial().socket;
+      ASSERT_TRUE(ours);
+      using State = relay::Socket::State;
+      ASSERT_TRUE(poll_until(poller, [&] { return ours->state() != State::kConnecting; }));
+      ASSERT_EQ(ours->state(), State::kOpen);
+    }
+  });
+}
+
 TEST_F(Scarcity, AFullDestinationIsKnownAsSuchAndLeavesPortsToOthers) {
   on_a_small_host([&] {
     while (held.size() < kPorts) {

@@ -11,6 +11,7 @@
 #include "io/station/socket_address.hpp"
 #include "io/system/os.hpp"
 #include "io/system/tcp_stream.hpp"
+#include "wire/error.hpp"
 
 namespace refract::io {
 namespace {
@@ -22,6 +23,26 @@ static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
 constexpr size_t kMostSourcesTried = 3;
 // With 10 s between them, a host that answers none has gone after the usual three minutes.
 constexpr int kSecondsBeforeProbes = 10, kProbes = 17;
+
+// Finds a connection that a NAT has turned back with the dialled address as its source, or ours.
+bool host_has_other_end(const Endpoint& own, const Endpoint& to) {
+  const auto arrived_from = [&](const IpAddress& source) {
+    return os::insight({own.address, to.port}, {source, own.port}).unread.has_value();
+  };
+  // With equal ports a socket would find itself.
+  return own.address != to.address &&
+         (arrived_from(own.address) || (own.port != to.port && arrived_from(to.address)));
+}
+
+// The source that the kernel will choose, if it can be asked.
+std::optional<IpAddress> default_source(const Endpoint& to) {
+  try {
+    const auto route = route_to(to);
+    return route ? std::optional(route->source) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
 
 class TcpSocket final : public relay::Socket, public TcpStream, private Poller::Watcher {
  public:
@@ -79,18 +100,11 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
     return info;
   }
 
-  // A NAT that turns a connection back gives it its own address as the source, or leaves ours.
   [[nodiscard]] bool has_looped() const {
     SocketAddress address;
     socklen_t size = sizeof address;
     getsockname(fd(), &address.any, &size);
-    const Endpoint own = address.endpoint();
-    const auto arrived_from = [&](const IpAddress& source) {
-      return os::insight({own.address, to_.port}, {source, own.port}).unread.has_value();
-    };
-    // With equal ports this socket would find itself.
-    return own.address != to_.address &&
-           (arrived_from(own.address) || (own.port != to_.port && arrived_from(to_.address)));
+    return host_has_other_end(address.endpoint(), to_);
   }
 
   void handle_events(int /*fd*/, uint32_t events, Instant now) override {
@@ -157,9 +171,14 @@ TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAdd
     if (source.is_v4() != to.address.is_v4()) {
       continue;
     }
+    const IpAddress own = source == any ? default_source(to).value_or(any) : source;
     Descriptor fd;
     int error = 0;
     if (!ports.choose(to, random, [&](uint16_t port) {
+          // An older connection within the host would pass for this one's other end.
+          if (host_has_other_end({own, port}, to)) {
+            return true;
+          }
           std::tie(fd, error) = start_connecting({source, port}, to);
           return error == EADDRINUSE;
         })) {
