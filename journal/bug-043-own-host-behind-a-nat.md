@@ -28,6 +28,6 @@ that port tells the address from a stranger's, and the kernel answers that SYN. 
 proxy; that was not built. `public_addresses` closes it.
 
 **Second fix.** The search is now made, as a second line. When a dial connects, the relay asks its kernel whether the other end is on this host, at the dialled port, and if so resets it and gives SOCKS 2.
-The service sees a connection but no byte. It costs two questions to the kernel for each dial. It misses UDP, and a NAT that changes a port or leads to another address of the host.
+The service sees a connection but no byte. It costs two questions to the kernel for each dial. It misses UDP, and a NAT that [masquerades](bug-1943-a-masquerade-hides-a-loop.md), changes a port or leads to another address of the host.
 
 **Tests.** `test_no_byte_reaches_a_relays_host_through_a_nat*`, `WayOut.*`, `DialerTest.DialsNothingFromBehindANat*` and `test_a_relay_behind_a_nat_serves_only_once*`. `test_users_cannot_reach_the_relays_host_through_a_nat` is the expected failure for what is left.

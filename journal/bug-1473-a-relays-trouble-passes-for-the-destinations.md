@@ -12,4 +12,6 @@ The dial is then [tried once more](bug-1704-a-blip-is-blamed-on-the-site.md). A 
 **Cost.** On a quiet relay a refusal comes a round trip to a decoy later, and up to a second if refusals follow each other. Under a silent ban it takes up to 8 s.
 A ban by resets, or the only decoy's server being down, now looks like a dead uplink to an idle relay, as a [silent ban](bug-530-a-ban-closed-sound-relays.md) does.
 
+**Left.** Since the fix of [bug 1940](bug-1940-a-ban-by-resets-hides-refusals.md), a firewall that rejects only new connections is blamed on the sites until three have failed. `TwoFamilies.EvenByItsFirstDial` is the expected failure.
+
 **Tests.** `TwoFamilies.AnUplinkThatResetsEverySynIsNotBlamedOnTheSite` and the four after it, `ResolverTest.NorIsALateIpv6AddressOnAHostThatHasNoIpv4`, and `test_users_leave_a_relay_whose_uplink_is_dead_and_it_comes_back`.

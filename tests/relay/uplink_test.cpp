@@ -1,5 +1,8 @@
 #include "relay/egress/uplink.hpp"
 
+#include <map>
+
+#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -361,9 +364,14 @@ struct TwoFamilies : UplinkTest {
 
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; UplinkTest::run_for(100ms)) {
+      if (chat != nullptr && chat->listener != nullptr) {
+        chat->unread = Bytes(1);
+        chat->become(kOpen, now);
+      }
       for (size_t index = 0, count = egress.peers.size(); index < count; ++index) {
         FakeEgress::Peer& peer = egress.peers[index];
-        const Socket::State fate = peer.endpoint.address.is_v4() ? ipv4 : ipv6;
+        const IpAddress& to = peer.endpoint.address;
+        const Socket::State fate = bans.contains(to) ? bans[to] : to.is_v4() ? ipv4 : ipv6;
         if (peer.listener != nullptr && peer.state == kConnecting && fate != kConnecting) {
           peer.become(fate == kOpen && peer.endpoint.port == kClosedPort ? kRefused : fate, now);
         }
@@ -382,7 +390,15 @@ struct TwoFamilies : UplinkTest {
     return Ending::kReset;
   }
 
+  void start_chat() {
+    chat = &connect();
+    run_for(2s);
+  }
+
   static constexpr uint16_t kClosedPort = 81;
+  FakeEgress::Peer* chat = nullptr;
+  // Decoys that answer in another manner.
+  std::map<IpAddress, Socket::State> bans;
   Socket::State ipv4 = kOpen;
   Socket::State ipv6 = kOpen;
 };
@@ -495,6 +511,51 @@ TEST_F(TwoFamilies, ASitesOwnRefusalIsPassedOn) {
   EXPECT_EQ(dial("198.18.0.1", kClosedPort), Ending::kRefused);
   EXPECT_EQ(dial("3ffe::1", kClosedPort), Ending::kRefused);
   EXPECT_EQ(misses(), 0);
+}
+
+TEST_F(TwoFamilies, SoItIsIfTheDecoysRejectARelayThatCarriesBytes) {
+  start_chat();
+  for (const char* decoy : {"198.18.4.1", "2001:db8:4::1"}) {
+    bans[address(decoy)] = kRefused;
+    for (int count = 0; count < 4; ++count) {
+      ASSERT_EQ(dial("198.18.0.1", kClosedPort), Ending::kRefused) << decoy;
+    }
+    EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+  }
+}
+
+TEST_F(TwoFamilies, AndHoweverManySitesRefuse) {
+  start_chat();
+  bans[address("198.18.4.1")] = kRefused;
+  dial("198.18.0.1", kClosedPort);
+  dial("198.18.0.2", kClosedPort);
+  KNOWN_BUG(1940, { EXPECT_EQ(dial("198.18.0.3", kClosedPort), Ending::kRefused); });
+}
+
+TEST_F(TwoFamilies, AFirewallThatRejectsOnlyNewConnectionsIsFoundOut) {
+  start_chat();
+  ipv4 = ipv6 = kRefused;
+  client->open({"198.18.0.1", 443});
+  client->open({"198.18.0.2", 443});
+  EXPECT_EQ(dial("198.18.0.3"), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+}
+
+TEST_F(TwoFamilies, EvenByItsFirstDial) {
+  start_chat();
+  ipv4 = ipv6 = kRefused;
+  KNOWN_BUG(1473, { EXPECT_EQ(dial("198.18.0.1"), Ending::kTunnelLost); });
+}
+
+TEST_F(TwoFamilies, ABanInOneFamilyEndsNoAssociationThatOnlySends) {
+  id = client->open(tunnel::Destination::association()).value();
+  run_for(1s);
+  ASSERT_TRUE(was_confirmed());
+  bans[address("198.18.4.1")] = kConnecting;
+  for (int second = 0; second < 60 && !client->ending(id); ++second, run_for(1s)) {
+    client->send_datagram(id, {"198.18.0.1", 514}, Bytes(10), now);
+  }
+  KNOWN_BUG(1941, { EXPECT_EQ(client->ending(id), std::nullopt); });
 }
 
 TEST_F(UplinkTest, SoItIsIfTheDecoysAreSilent) {

@@ -89,6 +89,11 @@ State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   if (verdict == Verdict::kUnknown) {
     return State::kDialing;
   }
+  // The decoys' own refusals may be a ban, until several destinations have failed too.
+  if (state == State::kRefused && connections_.may_be_banned()) {
+    dialer.connect_again(now);
+    return dialer.state();
+  }
   if (connections_.is_dead()) {
     return connections_.sends_away(tunnel_began, kMoveAgainIfCutOff, now) ? State::kCutOff
                                                                           : State::kDialing;
@@ -122,7 +127,7 @@ State Uplink::judge_family(Dialer& dialer, Instant tunnel_began, Instant now) {
   Check& check = family(dialer.way()).check;
   const Verdict verdict = judge_dial(check, dialer, now);
   const bool goes_on = dialer.state() == State::kDialing;
-  if (verdict == Verdict::kWorks) {
+  if (verdict == Verdict::kWorks || (dialer.was_refused_in(check.way()) && check.may_be_banned())) {
     // The dial may have failed in an outage that is over by now.
     dialer.connect_again(now);
     return dialer.state();

@@ -1,0 +1,17 @@
+# Bug 1940: a ban by resets hides a site's refusal
+
+**Found by** a tester (a model), on the running programs, while trying to break the fix of bug 1473.
+
+**How it showed.** The decoys rejected a sound relay that carried a chat. A dial to a closed port gave SOCKS 3 after 45 s, not SOCKS 5.
+
+**Cause.** A refusal was believed only if no probe was rejected. Otherwise the tunnel was sent away, though arriving bytes suggested a ban.
+
+**Fix, in part.** While the decoys' failure may be a ban, a refused dial is tried once more and its refusal passed on. It is no proof that the way out works, so a third failed destination still shows an outage.
+
+**What lost, on paper.** Taking the refusal for proof again. A firewall that rejects only new connections would then have a busy relay blame every site and go on drawing users, which is worse.
+
+**Cost.** Such a firewall is blamed on the sites until three have failed: `TwoFamilies.EvenByItsFirstDial` is that expected failure. The first refusal under a ban takes 4 s.
+
+**Left.** The relay still blames itself from the third failed destination on, and in a family in which no bytes arrive, until a connection is accepted. It can also do so if the second try takes over half a second.
+
+**Tests.** `TwoFamilies.SoItIsIfTheDecoysRejectARelayThatCarriesBytes` and `AFirewallThatRejectsOnlyNewConnectionsIsFoundOut`. `AndHoweverManySitesRefuse` is the expected failure.
