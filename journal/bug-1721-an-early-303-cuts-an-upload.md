@@ -12,4 +12,4 @@
 
 **Left.** Node's upload still stops if it pauses for over 3 s after such an answer, or at any other status from 300 on. That is part of bug 1725.
 
-**Tests.** `Forwarder.NorARedirectionToItsResult` and `test_a_redirection_ends_though_its_program_has_given_the_upload_up`.
+**Tests.** `Forwarder.NorARedirectionToItsResult` and `test_a_redirection_ends_though_its_program_has_given_the_upload_up`. What is left fails as expected in `Forwarder.NorALastingRedirection`.

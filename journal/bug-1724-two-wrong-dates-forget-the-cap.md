@@ -8,4 +8,4 @@
 
 **Fix.** A run keeps a count for each date that it has seen. The step itself still begins a day, since the first date may have been the wrong one. The stored line is unchanged, so a restart on the second wrong date still forgets.
 
-**Test.** `Spending.TodaysCountOutlastsTwoWrongDates`.
+**Test.** `Spending.TodaysCountOutlastsTwoWrongDates`. What is left fails as expected in `Spending.TodaysCountOutlastsARestartOnTheSecondWrongDate`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each bundle's starters are parsed once more.
 
-**Tests.** `Relisting.ACataloguesStarterKeepsItsPersonaUntilItIsFetchedAgain`, `Relisting.ItKeepsItAlsoIfTheBundleComesThroughTheTunnel`.
+**Tests.** `Relisting.ACataloguesStarterKeepsItsPersonaUntilItIsFetchedAgain`, `Relisting.ItKeepsItAlsoIfTheBundleComesThroughTheTunnel`. What is left fails as expected in `Relisting.ItKeepsACapturedPersonaToo`.

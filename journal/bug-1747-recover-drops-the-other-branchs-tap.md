@@ -10,4 +10,4 @@
 
 **Left.** If 0.5.0 changed both branches, nothing tells a new tap of the one given up from a stolen one. It stays out, and `recover` now names it.
 
-**Test.** `test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either`.
+**Test.** `test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either`. What is left fails as expected in `test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either[True]`.

@@ -12,4 +12,4 @@
 
 **Left.** A program that has read no byte may be one that writes, sleeps and closes. One that has half-closed may be a forwarder whose own program has closed. So their bytes still go. So do those of a stream with a gap, and any to a relay of 0.5.0. That is part of [bug 1361](bug-1361-given-up-request-arrives-late.md).
 
-**Tests.** `AbandonedUploads.ARequestWhoseProgramGotTheError*`, the three after it, and `AbsenceTest.SoDoesOneWhoseClientWithdrewTheRest`.
+**Tests.** `AbandonedUploads.ARequestWhoseProgramGotTheError*`, the three after it, and `AbsenceTest.SoDoesOneWhoseClientWithdrewTheRest`. What is left fails as expected in `AbandonedUploads.AFirstRequestEitherArrivesOrFails`.

@@ -10,4 +10,4 @@
 
 **Cost.** Three more system calls whenever a stream falls quiet, and in each second for which its reader stalls. A reset just behind bytes is still held.
 
-**Test.** `test_a_reset_is_held_back_only_for_bytes_that_have_just_arrived`, under Wine.
+**Test.** `test_a_reset_is_held_back_only_for_bytes_that_have_just_arrived`, under Wine. What is left fails as expected in `test_a_write_fails_after_a_reset_just_behind_bytes`.

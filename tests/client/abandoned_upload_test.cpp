@@ -242,6 +242,16 @@ TEST_F(AbandonedUploads, NorOfAForwarderThatHasHalfClosed) {
   EXPECT_EQ(delivered_, "line");
 }
 
+TEST_F(AbandonedUploads, AFirstRequestEitherArrivesOrFails) {
+  const StreamId id = open();
+  world_.pause_relay(10s);
+  client_.write(id, as_bytes("order"), world_.now());
+  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
+  world_.run(2min);
+  const bool was_reset = !uploads_.contains(id);
+  KNOWN_BUG(1780, { EXPECT_EQ(delivered_, was_reset ? "" : "order"); });
+}
+
 TEST_F(AbandonedUploads, AProgramThatOnlyMayHaveClosedHearsOfALossOfPowerSoon) {
   const StreamId id = open();
   world_.kill_relay();

@@ -187,6 +187,12 @@ TEST_P(Forwarder, NorARedirectionToItsResult) {
   EXPECT_EQ(http().read_answer({}), Bytes{'k'});
 }
 
+TEST_P(Forwarder, NorALastingRedirection) {
+  ask(kChunked);
+  answer("HTTP/1.1 301 Moved\r\nContent-Length: 2\r\n\r\nok");
+  KNOWN_BUG(1721, { EXPECT_FALSE(http().has_answered()); });
+}
+
 TEST_P(Forwarder, ASitesResetEndsAnEarlyRedirectionButNoSuccess) {
   for (const std::string status : {"200", "302", "303"}) {
     ask(kChunked);

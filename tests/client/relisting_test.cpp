@@ -446,6 +446,27 @@ TEST_P(Relisting, ItKeepsItAlsoIfTheBundleComesThroughTheTunnel) {
   EXPECT_EQ(member()->persona, tls::builtin_persona("libcurl"));
 }
 
+TEST_P(Relisting, ItKeepsACapturedPersonaToo) {
+  constexpr size_t kEndOfFirstSetting = 14;
+  tls::Persona captured = *tls::builtin_persona("libcurl");
+  ++captured.http2_settings.at(kEndOfFirstSetting);
+  bundle_.persona = captured.to_json();
+  restart();
+  cover::Profile visits = cover::Profile::parse(old_);
+  visits.protocol = cover::Protocol::kHttp2;
+  for (std::string& text : visits.texts) {
+    text += as_text(captured.http2_settings);
+  }
+  list(visits.store());
+  ASSERT_EQ(decoys_->poll_wanted_starter(), kHost);
+  receive(starter_of(visits.store()));
+  work();
+  change_to_chromium(bundle_);
+  decoys_->adopt(bundle_);
+  decoys_->review(now_);
+  KNOWN_BUG(1743, { EXPECT_TRUE(member()); });
+}
+
 TEST_P(Relisting, VisitsThatOvertakeTheirPersonasBundleAreNotPlayed) {
   bundle_.persona = "libcurl";
   work_from_the_bundle();

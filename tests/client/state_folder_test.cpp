@@ -9,6 +9,7 @@
 #include "io/client/service.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
+#include "known_bug.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -238,6 +239,16 @@ TEST(Spending, TodaysCountOutlastsTwoWrongDates) {
     spending.update("2027-02-11", 0);
     EXPECT_EQ(spending.allowance(), 100);
   }
+}
+
+TEST(Spending, TodaysCountOutlastsARestartOnTheSecondWrongDate) {
+  Spending spending("2027-02-10 100\n", 100);
+  spending.update("2027-01-10", 0);
+  spending.update("2027-01-20", 0);
+  Spending restarted(spending.store(), 100);
+  restarted.update("2027-01-20", 0);
+  restarted.update("2027-02-10", 0);
+  KNOWN_BUG(1724, { EXPECT_EQ(restarted.allowance(), 0); });
 }
 
 TEST(Spending, ItsAllowanceStaysWhereTheCapWasReached) {

@@ -288,6 +288,20 @@ def test_a_reset_is_held_back_only_for_bytes_that_have_just_arrived(lab):
         assert idle in select.select([busy, idle], [], [], PATIENCE)[0]
 
 
+@pytest.mark.xfail(fleet.CLIENT.name == "under-wine", reason="bug 1781", strict=True,
+                   raises=pytest.fail.Exception)
+def test_a_write_fails_after_a_reset_just_behind_bytes(lab):
+    program, destination = connect(lab, DIRECT_PROXY)
+    with program:
+        destination.sendall(b"last")
+        assert read(program, 4)[1] == "enough"
+        reset(destination)
+        # Windows holds the reset for 3 s.
+        select.select([program], [], [], 1 if fleet.CLIENT.name == "under-wine" else PATIENCE)
+        with pytest.raises(ConnectionError):
+            program.sendall(b"lost")
+
+
 @pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="a reset hides no FIN on Linux")
 def test_a_close_stays_clean_while_its_last_bytes_wait_in_the_client(lab):
     program, destination = connect(lab, DIRECT_PROXY)

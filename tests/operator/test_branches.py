@@ -188,7 +188,10 @@ def test_a_gap_among_another_branchs_ids_drops_no_tap(ctl: Operator) -> None:
     assert 'name = "east"' in (ctl.root / "relay0/fleet.toml").read_text()
 
 
-def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator) -> None:
+@pytest.mark.parametrize("both_old", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 1747"))])
+def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator,
+                                                                both_old: bool) -> None:
     ctl("apply")
     ctl.back_up()
     ctl.fleet.write_text(ctl.fleet.read_text() + RELAY.format(30, 31))
@@ -199,6 +202,8 @@ def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator) -
     ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
     with ctl.not_reaching("tap0", "relay0"):
         ctl("export", "east", ctl.root / "east")
+    if both_old:
+        forget_revocations(ctl, "station")
     # Both fail for want of its answer.
     ctl.run("recover", "--from=relay0")
     ctl.run("apply")
