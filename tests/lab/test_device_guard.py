@@ -77,6 +77,31 @@ def test_both_filters_follow_new_and_renamed_links() -> None:
     await_hooks("usb#1;")
 
 
+@pytest.mark.parametrize("name", ["тел", "网卡", "a\x04b"])
+def test_no_name_of_a_link_ends_the_holder(uplink: socket.socket, name: str) -> None:
+    def holders() -> list[int]:
+        return [pid for pid, words in processes().items() if "--interactive" in words]
+
+    kernel.need_egress_hook()
+    block()
+    first = holders()
+    run(["ip", "link", "add", name, "type", "bridge"])
+    block()
+    shell("nft flush ruleset")
+    assert not leaves(uplink, SITE4)
+    assert first and holders() == first
+
+
+def test_up_works_once_a_full_disk_has_room_again(tmp_path: Path) -> None:
+    run(["env", "REFRACT_ACCOUNT=nobody", f"REFRACT_STATE={tmp_path}", "REFRACT_CLIENT=true",
+         "unshare", "--mount", "sh", "-ec", f"""mount -t tmpfs -o size=64k none {tmp_path}
+         fallocate -l 64k {tmp_path}/filler
+         if {SCRIPT} up {__file__}; then exit 1; fi
+         rm {tmp_path}/filler
+         {SCRIPT} up {__file__}
+         test -s {tmp_path}/addresses"""])
+
+
 def test_every_rule_has_the_protocol_that_networkd_spares() -> None:
     block()
     assert shell("(ip -4 -d rule; ip -6 -d rule) | grep -v 'proto kernel' || true") == ""

@@ -305,6 +305,21 @@ def test_the_devices_addresses_stay_off_the_link_after_down(
         assert leaves(wire, program, unused, 9) and leaves(wire, program, "198.19.0.1", 9)
 
 
+@pytest.mark.parametrize("is_up_again", [False, True])
+def test_addresses_are_retired_after_an_upgrade(wire: socket.socket, is_up_again: bool) -> None:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program, folder() as home:
+        # As 0.5.0 leaves it: a filter and a count. A former namespace may have left a note.
+        given = ["241.0.0.0", "241.0.3.255", "241.0.4.0"]
+        shell(f"mkdir {home}/state; echo {0xf1000400} | install -o nobody /dev/stdin "
+              f"{home}/state/addresses; nft add table inet refract_device; "
+              "rm -f /run/refract-device/$(stat -Lc %i /proc/self/ns/net).counts")
+        if is_up_again:
+            given += give_out_addresses(home)
+        run(["env", f"REFRACT_STATE={home}/state", SCRIPT, "down"])
+        assert [address for address in given if leaves(wire, program, address, 9)] == given[-1:]
+        assert shell("ip rule show priority 78").count("unreachable") == 1
+
+
 def test_addresses_are_retired_though_their_count_was_deleted(wire: socket.socket) -> None:
     with folder() as home:
         given = give_out_addresses(home)
