@@ -1,14 +1,11 @@
-# Bug 1125: the client kept asking for `ipv4only.arpa` in the clear
+# Bug 1125: the client keeps asking for `ipv4only.arpa` in the clear (open)
 
 **Found** by a tester (a model), in [a record under faults](second-fault-record-of-050.md). With only IPv6 and no station in reach, the network's resolver sees queries that few programs repeat.
 
-**Cause.** The client [looked for a NAT64](nat64.md) for as long as programs asked and nothing else worked, after pauses that grew from 10 s to an hour. It treated a denial like a lost answer.
+**Cause.** The client [looks for a NAT64](nat64.md) for as long as programs ask and nothing else works, after pauses that grow from 10 s to an hour. It treats a denial like a lost answer.
 
-**Fix.** Any answer, a denial or a prefix, holds until the client's own address changes. Only a question without an answer is repeated.
-That much must stay: a withheld answer looks like a lost one, and a client that gave up would stay cut off after every outage at its start.
+**Not fixed.** To believe the first denial would cut the user off after one wrong answer, and a resolver that stays silent would still draw repeats.
+That was tried, and undone for [bug 1932](bug-1932-a-lost-answer-passes-for-no-nat64.md).
+The untried lead is to send no query: take the prefix from router advertisements (RFC 8781), and else try `64:ff9b::/96`.
 
-To try `64:ff9b::/96` unasked would put decoys' translated addresses on a network with no translator, which shows more than a query. Many networks advertise no prefix (RFC 8781).
-
-**Cost.** After a wrong denial, as by a sign-in page, the user must restart the client or join the network anew.
-
-**Test.** `test_a_network_that_has_denied_having_a_nat64_is_not_asked_again`.
+**Test,** expected to fail: `test_a_network_that_has_denied_having_a_nat64_is_not_asked_again`.

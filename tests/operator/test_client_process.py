@@ -160,6 +160,36 @@ def test_a_silent_resolver_holds_up_no_stop_with_only_ipv6(command, tmp_path):
             assert process.wait(25) == 0
 
 
+def test_a_taken_port_for_direct_sites_does_not_stop_the_client(command, decoys, tmp_path):
+    with socket.create_server(("127.0.0.1", 1081)), \
+            client([*command, "--direct", "192.168.1.9"], tmp_path) as process:
+        assert any("cannot listen on 127.0.0.1:1081" in line for line in process.stdout)
+        await_hello(process, decoys)
+
+
+def test_a_lost_answer_that_the_system_calls_a_denial_is_asked_again(command, tmp_path):
+    # The last source gives the verdict.
+    (tmp_path / "nsswitch.conf").write_text("hosts: dns files\n")
+    own_order = ["sh", "-ec", 'mount --bind "$0" /etc/nsswitch.conf; exec "$@"',
+                 tmp_path / "nsswitch.conf"]
+    with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
+        def is_asked():
+            with ask_proxy(b"CONNECT blocked.example:443 HTTP/1.1"):
+                return select.select([resolver], [], [], 1)[0]
+
+        run("ip address add 2001:db8::2 dev lo nodad".split())
+        resolver.bind(("::1", 53))
+        resolver.settimeout(60)
+        with client(command, tmp_path, *with_resolver(tmp_path, "::1"), "unshare", "--mount",
+                    *own_order, "env", "RES_OPTIONS=timeout:1 attempts:1"):
+            resolver.recv(512)
+            # Those for the search list.
+            while select.select([resolver], [], [], 4)[0]:
+                resolver.recv(512)
+            assert any(is_asked() for _ in range(120))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1125: it asks again")
 def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tmp_path):
     with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
         run("ip address add 2001:db8::2 dev lo nodad".split())
@@ -195,6 +225,8 @@ def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, addr
 
 # The last is set up as systemd-resolved is.
 @pytest.mark.parametrize("name_server, upstream", [
+    pytest.param("127.0.0.1", "fe80::53%wan", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="bug 1935: the link is lost")),
     ("203.0.113.1", "203.0.113.1"), ("127.0.0.1", "203.0.113.1"), ("127.0.0.1", "240.0.0.2")])
 def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream):
     def serve(mark, *words):
@@ -209,10 +241,12 @@ def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream
         with sealed():
             run(["sh", "-ec", "ip link add lan type veth peer wan; ip link set lan up; "
                               f"ip link set wan netns /proc/{os.getpid()}/fd/{user.fileno()}; "
+                              "ip address add fe80::53/64 dev lan nodad; "
                               f"ip address add {router}/24 dev lan"])
             stack.enter_context(socket.create_server((router, 8000)))
             serve("started", *dnsmasq, f"--host-record=bank.example,{router}")
-        run(["sh", "-ec", "ip link set wan up; ip address add 203.0.113.2/24 dev wan"])
+        run(["sh", "-ec", "ip link set wan up; ip address add 203.0.113.2/24 dev wan; "
+                          "ip address add fe80::2/64 dev wan nodad"])
         serve("started", *dnsmasq, f"--server={upstream}")
         own_resolver = with_resolver(home, name_server)
         stack.callback(run, [device.SCRIPT, "down"])

@@ -29,8 +29,8 @@ Answer resolve(const Question& question) {
                                 : resolver.resolve(question.name, "", error)) {
     hosts.push_back(answer.endpoint().address());
   }
-  const bool is_denied = error == asio::error::host_not_found || error == asio::error::no_data;
-  return !error || is_denied ? Answer(hosts) : std::nullopt;
+  // The system may report a lost answer as a denial.
+  return error ? std::nullopt : Answer(hosts);
 }
 
 // The resolver blocks and cannot be interrupted, so each name has a thread that nobody waits for.

@@ -10,7 +10,6 @@ namespace refract::io {
 namespace {
 
 // Other programs ask for the name seldom, so the resolver would notice a client that kept asking.
-// Only a question that got no answer is repeated, and after these pauses.
 constexpr Duration kFirstPause = 10s;
 constexpr Duration kLongestPause = 1h;
 
@@ -38,7 +37,6 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
         embed(prefix_.value_or(*Prefix::parse("64:ff9b::/96")), decoy.address), decoy.port};
     if (const auto source = source_for(io_, translated); std::exchange(source_, source) != source) {
       pause_ = 0s;
-      is_answered_ = false;
     }
   }
   search();
@@ -46,17 +44,16 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
 }
 
 void Nat64::search() {
-  if (!needed_ || !lacks_route_ || is_answered_ ||
-      now() - std::max(pause_, kFirstPause) < searched_) {
+  if (!needed_ || !lacks_route_ || now() - std::max(pause_, kFirstPause) < searched_) {
     return;
   }
   searched_ = kNever;
-  const auto handle_answers = [this, asked_from = source_](const Answer& answers) {
-    is_answered_ = answers && asked_from == source_;
+  const auto handle_answers = [this](const Answer& answers) {
     searched_ = now();
     pause_ = std::clamp(6 * pause_, kFirstPause, kLongestPause);
     for (const auto& answer : answers.value_or(Hosts())) {
       if (const auto prefix = nat64_prefix(from_asio(asio::ip::tcp::endpoint(answer, 0)).address)) {
+        pause_ = kLongestPause;
         if (std::exchange(prefix_, prefix) != prefix) {
           found_();
         }

@@ -31,8 +31,6 @@ class Nat64 {
   bool lacks_route_ = false;
   // Our own IPv6 address. Another one means another network, which is asked afresh.
   std::optional<IpAddress> source_;
-  // Whether this network has said if it has a translator.
-  bool is_answered_ = false;
   // When the last search ended, or kNever while one runs.
   Instant searched_ = Instant::min();
   Duration pause_{};

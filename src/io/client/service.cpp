@@ -174,6 +174,7 @@ class Service : private client::Host {
       acceptor.bind(to_asio(address));
       acceptor.listen();
     } catch (const std::system_error& error) {
+      listeners_.pop_back();
       // Each system has other words for the usual cause.
       const bool is_taken = error.code() == asio::error::address_in_use;
       throw Error("cannot listen on {}: {}. Choose another port with --listen", address.to_string(),
@@ -404,10 +405,14 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
   }
   survive_broken_invariants();
   if (settings.listen_for_direct) {
-    const Endpoint proxy = service->listen(*settings.listen_for_direct, Entrance::kForDirectSites);
-    spdlog::info(
-        "rules for direct sites: {}. This network sees what goes to those. Their proxy is at {}",
-        settings.direct.size(), proxy.to_string());
+    spdlog::info("rules for direct sites: {}. This network sees what goes to those",
+                 settings.direct.size());
+    try {
+      const auto proxy = service->listen(*settings.listen_for_direct, Entrance::kForDirectSites);
+      spdlog::info("the proxy for direct sites is at {}", proxy.to_string());
+    } catch (const Error& error) {
+      spdlog::warn("of the direct sites, only private addresses are served: {}", error.what());
+    }
   }
   if (settings.tun) {
     service->attach(*settings.tun);
