@@ -20,6 +20,11 @@ The classifier's small test had scored 93 to 97% on shared cores. With 12 cores,
 One check is looser than it was: the lab's test of a stopped client forces a deserted destination's reset by a shortage, and leaves the horizon to unit tests and the promise check.
 With the leases went the only test of the simulator whose clocks drift.
 
+## Six parts of the promise check
+
+`--labs 2 --seed 736402 --part overlapping taps ends absences crashes links` ran on f3b25a7a with the fix of bug 1505, on a busy machine. It had 39,550 handoffs and 107,232 streams, and no leak, wrong byte, lost stream or harmed ordinary flow.
+It failed by five flows of [bug 1921](bug-1921-a-gate-sends-no-reset.md), and by nine `long_wait` in `taps`. Six of those were the narrow user's, as in bug 314; three of another user were not read. `taps` also missed its goals for fallbacks, at 3.0%, and for IP IDs and flow labels (bug 21).
+
 ## Seed 60417 without leases
 
 `taps` 60417 and `overlapping` 60418 of the promise check showed only bug 314. `overlapping` 60417 ran starved, on two cores, and was [run again on six](promise-check-of-service.md#seed-60417). It had no leak, harmed ordinary flow or wrong byte.

@@ -455,11 +455,10 @@ std::optional<Pick> Planner::choose_carrier(Session& session, Needs needs, const
     return session.seat.choose(*session.tunnel, supply.room, decoys, now);
   }
   if (needs.room) {
-    const auto comparison = session.tunnel->awaited() > kCalmBacklog
-                                ? parts_.rates.take_comparison(decoys)
-                                : std::nullopt;
-    if (comparison) {
-      return comparison;
+    if (session.tunnel->awaited() > kCalmBacklog) {
+      if (auto comparison = parts_.rates.take_comparison(decoys)) {
+        return comparison;
+      }
     }
     Demand demand = demand_of(session, supply, now);
     if (auto pick = scheduler_.choose(demand, supply.room, decoys);
