@@ -8,4 +8,4 @@
 
 **Fix.** It is in the list of packages.
 
-**Test.** None in CI, whose machine has the program. The README's two commands were run in the bare root again.
+**Test.** None in CI, whose machine has the program. The demo then passed in that root, once it had the `/etc/hosts` that an installer writes.
