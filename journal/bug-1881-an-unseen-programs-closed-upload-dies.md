@@ -8,4 +8,4 @@
 
 **What lost,** on paper. To widen every window that has long been shut: each blocked program could then leave 17 MB more, which it takes for sent. To read a byte now and then opens no window.
 
-**Test.** The second case of `test_a_closed_programs_bytes_are_not_left_in_its_socket`, expected to fail.
+**Test.** The second case of `test_a_closed_programs_bytes_are_not_left_in_its_socket`, expected to fail. So is the first under Wine, where the fix of bug 1703 does nothing, and under QEMU, which likely hides the program's socket.

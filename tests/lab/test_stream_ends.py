@@ -326,6 +326,8 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
         assert await_error(destination) == "error"
 
 
+@pytest.mark.xfail(fleet.CLIENT.name in ("under-wine", "under-qemu"), strict=False,
+                   raises=LabError, reason="bug 1881: there the client sees no program's socket")
 @pytest.mark.parametrize("proxy_port", [DIRECT_PROXY, pytest.param(
     HIDING_PROXY, marks=pytest.mark.xfail(strict=False, raises=LabError, reason="bug 1881"))])
 def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port):
