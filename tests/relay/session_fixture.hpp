@@ -32,15 +32,21 @@ struct SessionTest : testing::Test, backplane::Sink {
     }
   }
 
+  // One record each way, in no time.
+  void swap_records(size_t size) {
+    Bytes record(size);
+    near.seal(offset, record, now);
+    far.open(offset, record, now);
+    session->poke(now);
+    serve();
+    far.seal(offset, record, now);
+    near.open(offset, record, now);
+    offset += size;
+  }
+
   void exchange(int records = 3) {
-    Bytes record(kRecord);
-    for (; records > 0; --records, offset += kRecord, now += 1ms) {
-      near.seal(offset, record, now);
-      far.open(offset, record, now);
-      session->poke(now);
-      serve();
-      far.seal(offset, record, now);
-      near.open(offset, record, now);
+    for (; records > 0; --records, now += 1ms) {
+      swap_records(kRecord);
     }
   }
 

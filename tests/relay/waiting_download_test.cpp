@@ -27,14 +27,7 @@ struct WaitingDownload : SessionTest {
       if (!more.empty()) {
         server->listener->handle_socket(now);
       }
-      Bytes record(100);
-      near.seal(offset, record, now);
-      far.open(offset, record, now);
-      session->poke(now);
-      serve();
-      far.seal(offset, record, now);
-      near.open(offset, record, now);
-      offset += record.size();
+      swap_records(100);
     }
     return sent.size() - before;
   }

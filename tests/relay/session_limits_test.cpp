@@ -1,0 +1,217 @@
+// A session's limits on descriptors, memory, rate, streams and places.
+
+#include "known_bug.hpp"
+#include "relay/session_fixture.hpp"
+
+namespace refract::relay {
+namespace {
+
+using tunnel::Ending;
+
+TEST_F(SessionTest, ARelayThatIsShortOfDescriptorsTakesNoNewUser) {
+  context.admission.set_descriptors(20);
+  for (int count = 0; count < 17; ++count) {
+    ASSERT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+    connect();
+    exchange();
+  }
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kDescriptorLimit);
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit) << "the last tenth is kept for light users";
+}
+
+TEST_F(SessionTest, WhatTheKernelHoldsForADestinationCountsAsMemory) {
+  FakeEgress::Peer& peer = connect();
+  while (peer.received.size() < 2 << 20) {
+    client->write(id, Bytes(client->writable(id)));
+    exchange();
+    peer.undelivered = peer.received.size();
+  }
+  go_on(2s);
+  const size_t with_them = context.stats.reserved();
+  peer.undelivered = 0;
+  peer.become(Socket::State::kOpen, now);
+  exchange();
+  KNOWN_BUG(1471, { EXPECT_GE(with_them, context.stats.reserved() + peer.received.size()); });
+}
+
+TEST_F(SessionTest, AClientThatDoesNotReadHoldsBoundedMemory) {
+  FakeEgress::Peer& peer = connect();
+  peer.unread.resize(6 << 20);
+  exchange(20);
+  EXPECT_FALSE(peer.unread.empty());
+  EXPECT_GT(context.stats.buffered, 0);
+}
+
+TEST_F(SessionTest, AGreedyUserGetsStreamsAndBuffersOnlyWithinTheShardsMemory) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 4;
+  context.settings = settings_of(fleet);
+  const Bytes upload(200'000);
+  size_t most = 0;
+  for (int i = 0; i < 100; ++i) {
+    const size_t dialled = egress.peers.size();
+    id = client->open({"198.18.0.1", 443}).value();
+    client->write(id, ByteView(upload).first(std::min(upload.size(), client->writable(id))));
+    exchange(5);
+    if (egress.peers.size() > dialled) {
+      egress.peers.back().room = 0;
+      egress.peers.back().unread.resize(400'000);
+      egress.peers.back().become(Socket::State::kOpen, now);
+    }
+    most = std::max(most, context.stats.reserved());
+  }
+  EXPECT_LE(most, 4 << 20);
+  EXPECT_GT(context.stats.streams, 12);
+  EXPECT_EQ(context.stats.streams, egress.peers.size());
+  exchange(50);
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit);
+}
+
+TEST_F(SessionTest, KeepsToTheTunnelsRate) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.kilobits_per_second_per_tunnel = 800;
+  context.settings = settings_of(fleet);
+  connect().unread.resize(1 << 20);
+  for (const Instant end = now + 5s; now < end; now += 20ms) {
+    exchange(1);
+    read();
+  }
+  EXPECT_NEAR(context.stats.useful_bytes, 500'000, 80'000);
+}
+
+TEST_F(SessionTest, UnderTheRateLimitANewStreamIsServedBesideManyDownloads) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.kilobits_per_second_per_tunnel = 512;
+  context.settings = settings_of(fleet);
+  const auto run = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 10ms) {
+      exchange(1);
+    }
+  };
+  for (int count = 0; count < 32; ++count) {
+    connect();
+  }
+  for (FakeEgress::Peer& peer : egress.peers) {
+    peer.unread.resize(200'000);
+    peer.become(Socket::State::kOpen, now);
+  }
+  run(1s);
+  id = client->open({"198.18.0.1", 443}).value();
+  run(1s);
+  ASSERT_EQ(egress.peers.size(), 33);
+  egress.peers.back().unread = to_bytes(as_bytes("hello"));
+  egress.peers.back().become(Socket::State::kOpen, now);
+  run(1s);
+  EXPECT_EQ(as_text(read()), "hello");
+}
+
+TEST_F(SessionTest, ARaisedLimitOnStreamsReachesALiveTunnel) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.streams_per_tunnel = 16;
+  context.settings = settings_of(fleet);
+  context.sessions.remove(1);
+  session = std::make_shared<Session>(context, 1, secret, now);
+  context.sessions.add(session);
+  far.detach();
+  far.attach(session->tunnel());
+  exchange();
+  context.settings = settings_of(small_fleet());
+  context.sessions.account();
+  for (int count = 0; count < 100; ++count) {
+    client->open({"198.18.0.1", 443});
+  }
+  exchange();
+  EXPECT_EQ(egress.peers.size(), 100);
+}
+
+TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
+  const FakeEgress::Peer& old = connect();
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].draining = true;
+  context.settings = settings_of(fleet);
+  client->write(id, as_bytes("old"));
+  const tunnel::StreamId late = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->ending(late), Ending::kTunnelLost);
+  EXPECT_EQ(egress.peers.size(), 1);
+  EXPECT_EQ(as_text(old.received), "old");
+}
+
+TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
+  session = std::make_shared<Session>(context, 2, secret, now, Place::kNone);
+  context.sessions.add(session);
+  far.attach(session->tunnel());
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_TRUE(egress.peers.empty());
+  far.detach();
+  wait(11s);
+  EXPECT_EQ(context.stats.tunnels, 1);
+  EXPECT_EQ(context.admission.surplus_tunnels() + context.admission.placeless_tunnels(), 0);
+}
+
+TEST_F(SessionTest, AProbesTunnelTakesItsPlaceWhenItIsUsed) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 2;
+  context.settings = settings_of(fleet);
+  session = std::make_shared<Session>(context, 2, secret, now, Place::kAtFirstUse);
+  context.sessions.add(session);
+  far.attach(session->tunnel());
+  exchange();
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+  connect();
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
+}
+
+TEST_F(SessionTest, AProbesTunnelSendsItsClientAwayIfTheLastPlaceHasGoneMeanwhile) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  session = std::make_shared<Session>(context, 2, secret, now, Place::kAtFirstUse);
+  context.sessions.add(session);
+  far.attach(session->tunnel());
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_TRUE(egress.peers.empty());
+  far.detach();
+  wait(11s);
+  EXPECT_EQ(context.stats.tunnels, 1);
+  EXPECT_EQ(context.admission.surplus_tunnels() + context.admission.placeless_tunnels(), 0);
+}
+
+TEST_F(SessionTest, AUserWhoHasVanishedForAMinuteKeepsNoNewcomerOut) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  client->send_message(tunnel::MessageType::kWantTokens, {});
+  exchange();
+  far.detach();
+  ASSERT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
+  wait(1min);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+
+  // It was only idle.
+  near.detach();
+  tunnel::Lane next_near{Role::kClient, tunnel::Secret{8}};
+  tunnel::Lane next_far{Role::kRelay, tunnel::Secret{8}};
+  ASSERT_TRUE(next_near.attach(client) && next_far.attach(session->tunnel()));
+  Bytes record(100);
+  next_near.seal(0, record, now);
+  next_far.open(0, record, now);
+  session->poke(now);
+  next_far.detach();
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
+  wait(3min);
+  EXPECT_TRUE(session->ended());
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+}
+
+}  // namespace
+}  // namespace refract::relay
