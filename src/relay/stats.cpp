@@ -28,10 +28,13 @@ Histogram& Histogram::operator+=(const Histogram& other) {
 // A stream may always hold 32 KB each way. The other sizes are measured, and rounded up.
 size_t Stats::reserved() const {
   constexpr size_t kPerTunnel = 8 << 10;
+  return reserved_by_flows() + tunnels * kPerTunnel + reserved_by_streams(streams, buffered);
+}
+
+size_t Stats::reserved_by_streams(size_t count, size_t bytes) {
   constexpr size_t kPerStream = 34 << 10;
   constexpr size_t kSendBuffer = 32 << 10;
-  return reserved_by_flows() + tunnels * kPerTunnel + streams * kPerStream +
-         std::max(streams * kSendBuffer, buffered);
+  return count * kPerStream + std::max(count * kSendBuffer, bytes);
 }
 
 size_t Stats::reserved_by_flows() const {

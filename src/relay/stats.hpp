@@ -158,6 +158,8 @@ struct Stats {
   // What all of the above may take without asking again, in bytes.
   [[nodiscard]] size_t reserved() const;
   [[nodiscard]] size_t reserved_by_flows() const;
+  // By so many streams, which buffer so many bytes.
+  static size_t reserved_by_streams(size_t count, size_t bytes);
 
   void count(Outcome outcome) { ++outcomes[static_cast<size_t>(outcome)]; }
   [[nodiscard]] uint64_t operator[](Outcome outcome) const {

@@ -369,8 +369,8 @@ def test_a_stopped_client_is_an_error_for_the_destination_once_it_is_known_or_sh
     assert select.select(destinations, [], [], PATIENCE)[0], "no client has said farewell"
     assert select.select(killed, [], [], 0)[0] == [], "it may only be cut off"
     with ExitStack() as stack:
-        # With any one of the absent users' streams, these fill nine tenths of a megabyte.
-        for _ in range(13):
+        # One more fits into nine tenths of a megabyte, but not beside any absent user's stream.
+        for _ in range(12):
             program, destination = map(stack.enter_context, connect(lab))
         limit = [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "set", "relay0",
                  "max_megabytes"]

@@ -50,7 +50,7 @@ struct AbsenceTest : SessionTest {
   }
 
   void new_user_asks() {
-    context.sessions.make_room([&] { return context.admission.is_short(*context.settings); }, now);
+    context.sessions.make_room_for_user(context.admission, *context.settings, newcomer, now);
   }
 
   [[nodiscard]] ptrdiff_t resets() const {
@@ -58,6 +58,7 @@ struct AbsenceTest : SessionTest {
   }
 
   Bytes upload = Bytes(20'000);
+  const IpAddress newcomer = address("198.18.9.9");
 };
 
 TEST_F(AbsenceTest, BytesAcknowledgedBeyondAGapArriveAfterTheLongestOutage) {
@@ -172,6 +173,58 @@ TEST_F(AbsenceTest, NobodyIsShedWhileNobodyWouldBeRefused) {
   connect();
   wait(5min);
   new_user_asks();
+  EXPECT_EQ(resets(), 0);
+}
+
+TEST_F(AbsenceTest, NorForANewcomerWhoIsRefusedForAnotherCause) {
+  connect();
+  wait(2min);
+  context.admission.set_descriptors(1);
+  context.admission.add_lag(5ms, 1min);
+  new_user_asks();
+  EXPECT_EQ(resets(), 0) << "the shard is late";
+  context.admission.add_lag(0ms, 1min);
+  context.admission.set_queue(1s);
+  new_user_asks();
+  EXPECT_EQ(resets(), 0) << "the backplane is full";
+  context.admission.set_queue(0s);
+  while (!context.admission.charge_source(*context.settings, newcomer, now)) {
+  }
+  new_user_asks();
+  EXPECT_EQ(resets(), 0) << "its source is over its limit";
+  wait(1min);
+  new_user_asks();
+  EXPECT_EQ(resets(), 1);
+}
+
+TEST_F(AbsenceTest, NorIfThoseWhoAreThereLeaveNoRoomForTheNewcomer) {
+  connect();
+  wait(2min);
+  next_user();
+  for (int count = 0; count < 17; ++count) {
+    connect();
+  }
+  context.admission.set_descriptors(21);
+  new_user_asks();
+  EXPECT_EQ(resets(), 0);
+  context.admission.set_descriptors(22);
+  new_user_asks();
+  EXPECT_EQ(resets(), 1);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+}
+
+TEST_F(AbsenceTest, NorIfTheyLeaveNoneForAHeavyUsersStream) {
+  connect();
+  wait(2min);
+  next_user();
+  for (int count = 0; count < 14; ++count) {
+    connect();
+  }
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 1;
+  context.settings = settings_of(fleet);
+  connect();
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit);
   EXPECT_EQ(resets(), 0);
 }
 
@@ -375,6 +428,34 @@ TEST_F(AbsenceTest, SoTheyDoWhenAnotherUserIsBeingRefused) {
   EXPECT_EQ(resets(), 0);
   new_user_asks();
   EXPECT_EQ(resets(), 4);
+}
+
+TEST_F(AbsenceTest, StreamsThatOpenAsThoseThatGaveWayLeaveAreCounted) {
+  for (int count = 0; count < 20; ++count) {
+    abandon_an_upload();
+  }
+  go_on(1min);
+  context.admission.set_descriptors(20);
+  new_user_asks();
+  context.admission.set_descriptors(100);
+  exchange(1);
+  connect();
+  ASSERT_EQ(resets(), 4);
+  EXPECT_EQ(context.stats.streams, 17);
+}
+
+TEST_F(AbsenceTest, ThoseThatGaveWayDoNotCountAgainWhenAnotherEnds) {
+  for (int count = 0; count < 19; ++count) {
+    abandon_an_upload();
+  }
+  connect();
+  go_on(1min);
+  context.admission.set_descriptors(20);
+  new_user_asks();
+  client->close(id, Ending::kReset);
+  exchange(1);
+  ASSERT_EQ(resets(), 5);
+  EXPECT_EQ(context.stats.streams, 15);
 }
 
 TEST_F(AbsenceTest, NoneGivesWayInANearlyFullTunnelWhoseUserWantsNoFurtherStream) {

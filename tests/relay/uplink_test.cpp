@@ -135,6 +135,21 @@ TEST_F(UplinkTest, AFinAloneIsStillDeliveredAfterTheError) {
   EXPECT_EQ(peer.listener, nullptr);
 }
 
+TEST_F(UplinkTest, AFinThatNobodyTakesGivesWayOnceTheWayOutIsBack) {
+  FakeEgress::Peer& peer = connect();
+  peer.lacks_only_the_fin = true;
+  client->finish(id);
+  run_for(2min);
+  client->leave();
+  run_for(1min);
+  EXPECT_TRUE(context.sessions.hoarders().empty());
+  decoys_answer = true;
+  run_for(2min);
+  ASSERT_NE(peer.listener, nullptr);
+  context.sessions.make_room([&] { return context.stats.streams > 0; }, now, session->id());
+  EXPECT_EQ(peer.listener, nullptr);
+}
+
 struct BlockedUpload : UplinkTest {
   BlockedUpload() {
     peer.room = 100;

@@ -51,6 +51,12 @@ size_t memory_limit(const Settings& settings) {
   return settings.share(size_t{settings.self().max_megabytes} << 20);
 }
 
+// To its source's bucket.
+Duration cost_of_tunnel(const Settings& settings) {
+  const auto per_minute = settings.share(settings.fleet().limits.new_tunnels_per_minute_per_source);
+  return Duration(1min) / static_cast<int64_t>(per_minute);
+}
+
 }  // namespace
 
 void Admission::add_lag(Duration lag, Duration lasting) {
@@ -69,12 +75,13 @@ double Admission::flows(const Settings& settings) const {
   return part(flows_held(), settings.share(settings.self().max_flows));
 }
 
-double Admission::memory(const Settings& settings) const {
-  return part(stats_.reserved(), memory_limit(settings));
+double Admission::memory(const Settings& settings, Held held) const {
+  return part(held == Held::kNow ? stats_.reserved() : Stats::reserved_by_streams(firm_streams_, 0),
+              memory_limit(settings));
 }
 
-double Admission::descriptors(const Settings& settings) const {
-  return part(stats_.streams, settings.share(descriptors_));
+double Admission::descriptors(const Settings& settings, Held held) const {
+  return part(held == Held::kNow ? stats_.streams : firm_streams_, settings.share(descriptors_));
 }
 
 double Admission::load(const Settings& settings) const {
@@ -84,13 +91,13 @@ double Admission::load(const Settings& settings) const {
                             part(places_held(), settings.share(settings.self().max_tunnels))}));
 }
 
-std::pair<double, Outcome> Admission::worst(const Settings& settings) const {
+std::pair<double, Outcome> Admission::worst(const Settings& settings, Held held) const {
   const auto of_share = [](double share) {
     return std::max(share - kAmple, 0.0) / (kShort - kAmple);
   };
   return std::max({std::pair(lag_ / (1.0 * kTolerableLag), Outcome::kOverloaded),
                    std::pair(of_share(flows(settings)), Outcome::kFlowLimit),
-                   std::pair(of_share(memory(settings)), Outcome::kMemoryLimit)});
+                   std::pair(of_share(memory(settings, held)), Outcome::kMemoryLimit)});
 }
 
 double Admission::pressure(const Settings& settings) const {
@@ -174,8 +181,12 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
                                                                     : refusal;
 }
 
-std::optional<Outcome> Admission::check_own_room(const Settings& settings,
-                                                 bool replaces_one) const {
+bool Admission::could_take_tunnel(const Settings& settings) const {
+  return !check_own_room(settings, false, Held::kFirmly) && queue_ <= kHopelessQueue;
+}
+
+std::optional<Outcome> Admission::check_own_room(const Settings& settings, bool replaces_one,
+                                                 Held held) const {
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
@@ -187,11 +198,12 @@ std::optional<Outcome> Admission::check_own_room(const Settings& settings,
           kTunnelsPerPlace * settings.share(settings.self().max_tunnels)) {
     return Outcome::kTunnelLimit;
   }
-  if (descriptors(settings) > kCrowded) {
+  if (descriptors(settings, held) > kCrowded) {
     return Outcome::kDescriptorLimit;
   }
-  const auto [pressure, cause] = worst(settings);
-  if (is_full_of_chats_ && pressure * kTolerableQueue > queue_) {
+  const auto [pressure, cause] = worst(settings, held);
+  // It may be what can give way that has left no large seat.
+  if (held == Held::kNow && is_full_of_chats_ && pressure * kTolerableQueue > queue_) {
     return cause;
   }
   // The flow that asks may be counted already.
@@ -231,8 +243,9 @@ bool Admission::has_free_place(const Settings& settings) const {
   return places_held() + promised_tunnels_ < settings.share(settings.self().max_tunnels);
 }
 
-bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {
-  return std::max(memory(settings), descriptors(settings)) <
+bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel,
+                                    Held held) const {
+  return std::max(memory(settings, held), descriptors(settings, held)) <
          (streams_of_tunnel < kStreamsOfALightUser ? 1 : kShort);
 }
 
@@ -249,19 +262,26 @@ size_t Admission::spare_memory(const Settings& settings) const {
   return static_cast<size_t>(spare * static_cast<double>(memory_limit(settings)));
 }
 
-std::optional<Outcome> Admission::charge_source(const Settings& settings, const IpAddress& client,
-                                                Instant now) {
+RateLimit& Admission::bucket_of(const IpAddress& client) {
   const ByteView source = client.is_v4() ? client.raw() : client.raw().first(8);
   sources_.resize(kSourceBuckets);
-  RateLimit& bucket =
-      sources_[Reader(crypto::derive(key_, "source", {source})).u32() % kSourceBuckets];
-  const auto per_minute = settings.share(settings.fleet().limits.new_tunnels_per_minute_per_source);
-  const Duration cost = Duration(1min) / static_cast<int64_t>(per_minute);
-  if (bucket.paid_until() > now - cost) {
-    return Outcome::kSourceLimit;
+  return sources_[Reader(crypto::derive(key_, "source", {source})).u32() % kSourceBuckets];
+}
+
+std::optional<Outcome> Admission::check_source(const Settings& settings, const IpAddress& client,
+                                               Instant now) {
+  return bucket_of(client).paid_until() > now - cost_of_tunnel(settings)
+             ? std::optional(Outcome::kSourceLimit)
+             : std::nullopt;
+}
+
+std::optional<Outcome> Admission::charge_source(const Settings& settings, const IpAddress& client,
+                                                Instant now) {
+  const auto refusal = check_source(settings, client, now);
+  if (!refusal) {
+    bucket_of(client).spend(cost_of_tunnel(settings), 1min, now);
   }
-  bucket.spend(cost, 1min, now);
-  return std::nullopt;
+  return refusal;
 }
 
 bool Admission::has_room_for_orphan(const Settings& settings) const {

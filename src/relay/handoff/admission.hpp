@@ -28,6 +28,9 @@ class Admission {
   // Enough to chat and to browse slowly.
   static constexpr size_t kStreamsOfALightUser = 12;
 
+  // Which memory and descriptors count: all, or only those of the streams that cannot give way.
+  enum class Held : uint8_t { kNow, kFirmly };
+
   Admission(const Stats& stats, crypto::Random& random) : stats_(stats), key_(random.key()) {}
 
   // The share of its time that the shard's thread has lately been working.
@@ -65,6 +68,8 @@ class Admission {
   // otherwise know.
   [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings,
                                                     bool replaces_one = false) const;
+  // False if a new user would be refused even after all had given way that can.
+  [[nodiscard]] bool could_take_tunnel(const Settings& settings) const;
   // What taps are told. It leaves out a full backplane: taps would send the users to idle shards,
   // whose pings would fill it further.
   [[nodiscard]] bool is_accepting(const Settings& settings) const {
@@ -73,6 +78,8 @@ class Admission {
   // A shard with no room greets such a client too, with a surplus tunnel that takes no stream.
   [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings,
                                                      bool on_spare_flow = false) const;
+  [[nodiscard]] std::optional<Outcome> check_source(const Settings& settings,
+                                                    const IpAddress& client, Instant now);
   // Counts a new tunnel against its source, unless that is over its limit.
   [[nodiscard]] std::optional<Outcome> charge_source(const Settings& settings,
                                                      const IpAddress& client, Instant now);
@@ -89,7 +96,8 @@ class Admission {
   [[nodiscard]] bool has_room_for_slow_handshake(const Settings& settings, const Endpoint& decoy);
   [[nodiscard]] bool has_free_place(const Settings& settings) const;
 
-  [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
+  [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel,
+                                         Held held = Held::kNow) const;
   // Memory or descriptors are so short that new users are refused.
   [[nodiscard]] bool is_short(const Settings& settings) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
@@ -111,12 +119,15 @@ class Admission {
   size_t& placeless_tunnels() { return placeless_tunnels_; }
   // The gauge of those that are kept for an absent user's streams.
   size_t& absent_tunnels() { return absent_tunnels_; }
+  // The gauge of streams that cannot give way. It may miss some.
+  size_t& firm_streams() { return firm_streams_; }
 
  private:
-  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
-                                                      bool replaces_one) const;
+  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings, bool replaces_one,
+                                                      Held held = Held::kNow) const;
   // The pressure but for the backplane's, and its cause.
-  [[nodiscard]] std::pair<double, Outcome> worst(const Settings& settings) const;
+  [[nodiscard]] std::pair<double, Outcome> worst(const Settings& settings,
+                                                 Held held = Held::kNow) const;
   // A shortage of memory or time alone.
   [[nodiscard]] std::optional<Outcome> check_strain(const Settings& settings) const;
   [[nodiscard]] size_t most_entries(const Settings& settings) const;
@@ -125,8 +136,9 @@ class Admission {
   [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
-  [[nodiscard]] double memory(const Settings& settings) const;
-  [[nodiscard]] double descriptors(const Settings& settings) const;
+  [[nodiscard]] double memory(const Settings& settings, Held held = Held::kNow) const;
+  [[nodiscard]] double descriptors(const Settings& settings, Held held = Held::kNow) const;
+  RateLimit& bucket_of(const IpAddress& client);
 
   const Stats& stats_;
   size_t spare_flows_ = 0;
@@ -135,6 +147,7 @@ class Admission {
   size_t surplus_tunnels_ = 0;
   size_t placeless_tunnels_ = 0;
   size_t absent_tunnels_ = 0;
+  size_t firm_streams_ = 0;
   Instant reviewed_at_;
   // Counts of flows since the shard started.
   uint64_t unknown_decoys_ = 0;

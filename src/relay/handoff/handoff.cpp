@@ -282,11 +282,10 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   station_key_ = *station_key;
   Admission& admission = context_.admission;
   const bool replaces_one = offer.tunnel != 0;
-  auto no_room = admission.check_tunnel(settings, replaces_one);
-  if (no_room && !replaces_one && context_.sessions.could_lift(*no_room)) {
-    context_.sessions.make_room([&] { return admission.is_short(settings); }, now);
-    no_room = admission.check_tunnel(settings);
+  if (!replaces_one) {
+    context_.sessions.make_room_for_user(admission, settings, trace.client.address, now);
   }
+  const auto no_room = admission.check_tunnel(settings, replaces_one);
   place_ = !replaces_one ? Place::kHeld : no_room ? Place::kNone : Place::kAtFirstUse;
   if (const auto refusal =
           place_ == Place::kNone ? admission.check_surplus(settings, is_spare_) : no_room) {

@@ -54,6 +54,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       placeless_(context.admission.placeless_tunnels(), place == Place::kHeld ? 0 : 1),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
+      firm_streams_(context.admission.firm_streams(), 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))),
       messenger_(context, *tunnel_, *this) {
@@ -178,10 +179,10 @@ Instant Session::desertion() const { return silent_for(kLongestDesertion); }
 bool Session::is_absent(Instant now) const { return now >= silent_for(kLongestPause); }
 
 void Session::update_gauges(Instant now) {
-  const size_t count = tunnel_->stream_count();
-  given_way_ -= std::min(given_way_, std::max(std::exchange(last_count_, count), count) - count);
   // Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
-  counted_streams_.set(deserted(now) ? streams_.size() : count - given_way_);
+  const size_t count =
+      deserted(now) ? streams_.size() : tunnel_->stream_count() - tunnel_->evicted_count();
+  counted_streams_.set(count);
   const bool hoards =
       !stalled_.empty() && (deserted(now) || streams_.size() >= Admission::kStreamsOfALightUser);
   list_as_hoarder(hoards ? stalled_.front().second : kNever);
@@ -190,6 +191,7 @@ void Session::update_gauges(Instant now) {
   if (!is_absent(now)) {
     absence_.reset();
   }
+  firm_streams_.set(absence_ ? 0 : count - std::min(count, hoards ? stalled_.size() : 0));
 }
 
 void Session::list_as_hoarder(Instant since) {
@@ -265,7 +267,8 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
       return !context_.admission.has_room_for_stream(*context_.settings, streams_.size());
     };
     const bool has_place = streams_.size() < context_.settings->fleet().limits.streams_per_tunnel;
-    if (has_place) {
+    if (has_place && context_.admission.has_room_for_stream(*context_.settings, streams_.size(),
+                                                            Admission::Held::kFirmly)) {
       context_.sessions.make_room(lacks_room, now, id_);
     }
     if (!has_place || lacks_room()) {
@@ -363,7 +366,7 @@ void Session::drop_stalled_upload(Instant now) {
   stalled_.erase(stalled_.begin());
   update_gauges(now);
   if (Stream& stream = *streams_.at(id); stream.has_stalled()) {
-    given_way_ += stream.give_way() ? 1 : 0;
+    stream.give_way();
     streams_.erase(id);
   } else {
     abandoned_.emplace_back(id, now);
@@ -410,6 +413,7 @@ void Session::end() {
   give_up_seat();
   buffered_.set(0);
   counted_streams_.set(0);
+  firm_streams_.set(0);
   surplus_.set(0);
   placeless_.set(0);
   absence_.reset();

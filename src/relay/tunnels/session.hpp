@@ -95,6 +95,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   Counted placeless_;
   Counted buffered_;
   Counted counted_streams_;
+  Counted firm_streams_;
   std::optional<Absence> absence_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
@@ -104,10 +105,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   // Those that have then been found to stand still.
   std::vector<std::pair<tunnel::StreamId, Instant>> stalled_;
   Instant hoards_since_ = kNever;
-  // Of the tunnel's streams at the last count, so many have given way. They hold no room while they
-  // wait for the client to hear of it.
-  size_t given_way_ = 0;
-  size_t last_count_ = 0;
   Messenger messenger_;
   bool queued_ = false;
   RateLimit rate_;

@@ -61,6 +61,15 @@ void Sessions::make_room(absl::FunctionRef<bool()> lacks, Instant now,
   }
 }
 
+void Sessions::make_room_for_user(Admission& admission, const Settings& settings,
+                                  const IpAddress& source, Instant now) {
+  const auto refusal = admission.check_tunnel(settings);
+  if (refusal && could_lift(*refusal) && admission.could_take_tunnel(settings) &&
+      !admission.check_source(settings, source, now)) {
+    make_room([&] { return admission.is_short(settings); }, now);
+  }
+}
+
 bool Sessions::could_lift(Outcome refusal) const {
   return (refusal == Outcome::kMemoryLimit || refusal == Outcome::kDescriptorLimit) &&
          !(absentees_.line.empty() && hoarders_.empty());

@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 
+#include "relay/handoff/admission.hpp"
 #include "relay/handoff/spent_tags.hpp"
 #include "relay/stats.hpp"
 #include "wire/bytes.hpp"
@@ -56,6 +57,9 @@ class Sessions {
   // For a user who is being refused memory or descriptors at this moment, and for no other cause:
   // ends absent users' tunnels and stalled uploads, until it no longer `lacks` room.
   void make_room(absl::FunctionRef<bool()> lacks, Instant now, std::optional<uint64_t> asker = {});
+  // The same for a new user, unless it would be refused all the same.
+  void make_room_for_user(Admission& admission, const Settings& settings, const IpAddress& source,
+                          Instant now);
   // Whether that might lift the refusal. A new user must then be let in far enough to ask.
   [[nodiscard]] bool could_lift(Outcome refusal) const;
   // Applies changed limits.

@@ -130,16 +130,17 @@ bool Stream::take_departure() {
 }
 
 // A stream that waits for the relay's own way out is no fault of its destination's.
+// A leftover with no byte left waits with its FIN.
 bool Stream::has_stalled() {
   const uint64_t delivered =
       leftover_ ? undelivered() : tunnel_.consumed(id_) - socket_->undelivered();
-  return std::exchange(delivered_, delivered) == delivered && undelivered() > 0 &&
+  return std::exchange(delivered_, delivered) == delivered && (undelivered() > 0 || leftover_) &&
          !context_.uplink.is_cut_off(family_);
 }
 
 bool Stream::give_way() {
   if (!leftover_) {
-    close(Ending::kOverLimit);
+    tunnel_.evict(id_);
   }
   return !leftover_;
 }
