@@ -226,6 +226,7 @@ void Client::plan(Instant now) {
   streams_.fail_waiting(session.get(), now);
   streams_.fail_unanswered(now);
   for (const auto& each : sessions_.all()) {
+    streams_.ask_for_places(*each, each == session, now);
     if (each->seat.is_small()) {
       const bool has_new_streams = each == session && streams_.any_unanswered();
       each->seat.review(*each->tunnel, has_new_streams || each->calls.needs_room(now), now);

@@ -118,6 +118,13 @@ struct Session {
   std::optional<Instant> avoided_until;
   // The most streams that the client allows, if the relay says that it does too.
   size_t places = kMostStreams;
+  // The last kWantPlaces.
+  struct {
+    Instant sent = Instant::min();
+    // The newest stream that a place has been asked for.
+    StreamId newest = 0;
+    size_t waiting = 0;
+  } places_asked;
   // Until Sessions::review() has acted on it.
   News news = News::kNone;
   // When its streams were last cut because no tap hears its relay, unless that has spoken since.

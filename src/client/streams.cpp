@@ -106,6 +106,20 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
   }
 }
 
+void Streams::ask_for_places(Session& session, bool takes_streams, Instant now) const {
+  // A relay reads only so many requests a second.
+  constexpr Duration kGap = 1s;
+  auto& asked = session.places_asked;
+  const size_t more = takes_streams && !session.tunnel->has_room()
+                          ? waiting_.end() - std::ranges::upper_bound(waiting_, asked.newest)
+                          : 0;
+  if ((more > 0 || waiting_.size() < asked.waiting) && asked.sent <= now - kGap &&
+      session.tunnel->send_message(tunnel::MessageType::kWantPlaces,
+                                   Writer().u32(more).u32(waiting_.size()).view())) {
+    asked = {now, more > 0 ? waiting_.back() : asked.newest, waiting_.size()};
+  }
+}
+
 void Streams::prolong_waiting() {
   for (const StreamId id : waiting_) {
     streams_.at(id).patient = true;

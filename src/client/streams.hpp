@@ -48,6 +48,8 @@ class Streams {
 
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
+  // Asks its relay once for each stream that has found it full, and says when fewer wait.
+  void ask_for_places(Session& session, bool takes_streams, Instant now) const;
   // Has that tunnel's streams that are not yet ready wait for another as well.
   void ask_elsewhere(const Session& session, Instant now);
   // The streams that wait do so for a relay that may yet be heard again.

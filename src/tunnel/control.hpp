@@ -45,6 +45,9 @@ enum class MessageType : uint8_t {
   kPlaces = 15,
   // From the relay: a BundleMark, and the rest of a newer signed bundle from there.
   kBundleRest = 16,
+  // From the client: how many more streams have found the tunnel full, and how many wait in all, in
+  // 4 bytes each. A stalled upload gives way for each.
+  kWantPlaces = 17,
   // From the client: a decoy's name. The relay answers with kShare if it has shares of that.
   kWantShare = 24,
   // From the relay: a cover::ShareKind in 1 byte, and a share in its stored format.

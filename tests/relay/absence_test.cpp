@@ -53,6 +53,10 @@ struct AbsenceTest : SessionTest {
     context.sessions.make_room_for_user(context.admission, *context.settings, newcomer, now);
   }
 
+  void want_places(uint32_t more, uint32_t in_all) {
+    client->send_message(tunnel::MessageType::kWantPlaces, Writer().u32(more).u32(in_all).view());
+  }
+
   [[nodiscard]] ptrdiff_t resets() const {
     return std::ranges::count_if(egress.peers, &FakeEgress::Peer::got_reset);
   }
@@ -406,10 +410,12 @@ TEST_F(AbsenceTest, TheOldestAbandonedUploadsGiveWayAtEitherEndsLimit) {
   };
   EXPECT_EQ(resets_in_a_minute(), 0);
   client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  want_places(5, 5);
   EXPECT_EQ(resets_in_a_minute(), 5);
   config::Fleet fleet = small_fleet();
-  fleet.limits.streams_per_tunnel = 16;
+  fleet.limits.streams_per_tunnel = 13;
   context.settings = settings_of(fleet);
+  want_places(1, 1);
   EXPECT_EQ(resets_in_a_minute(), 8);
   EXPECT_FALSE(awaited.got_reset() || slow.got_reset());
   EXPECT_TRUE(std::all_of(egress.peers.begin() + 2, egress.peers.begin() + 10,
@@ -464,7 +470,36 @@ TEST_F(AbsenceTest, NoneGivesWayInANearlyFullTunnelWhoseUserWantsNoFurtherStream
     abandon_an_upload();
   }
   go_on(1min);
-  KNOWN_BUG(1880, { EXPECT_EQ(resets(), 0); });
+  EXPECT_EQ(resets(), 0);
+}
+
+TEST_F(AbsenceTest, InAFullOneAnUploadGivesWayForEachStreamThatStillWaits) {
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  for (int count = 0; count < 20; ++count) {
+    abandon_an_upload();
+  }
+  want_places(3, 3);
+  go_on(10s);
+  want_places(0, 1);
+  go_on(1min);
+  EXPECT_EQ(resets(), 1);
+  want_places(1, 2);
+  exchange();
+  EXPECT_EQ(resets(), 2);
+}
+
+TEST_F(AbsenceTest, SoDoesOneForAStreamThatItsClientHadAPlaceFor) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.streams_per_tunnel = 16;
+  context.settings = settings_of(fleet);
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  for (int count = 0; count < 16; ++count) {
+    abandon_an_upload();
+  }
+  go_on(1min);
+  connect();
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(resets(), 1);
 }
 
 }  // namespace

@@ -56,6 +56,9 @@ void Messenger::answer(const tunnel::Message& message, Instant now) {
   } else if (message.type == MessageType::kPlaces) {
     clients_places_ = request.u32();
     tell_places();
+  } else if (message.type == MessageType::kWantPlaces) {
+    places_wanted_ += request.u32();
+    places_wanted_ = std::min<size_t>(places_wanted_, request.u32());
   } else if (message.type == MessageType::kWantTurn) {
     context_.seats.ask(holder_, now);
     told_seat_.reset();

@@ -29,6 +29,9 @@ class Messenger {
 
   // The most streams that the client opens. One of 0.5.0 does not say, and knows no newer notice.
   [[nodiscard]] std::optional<size_t> clients_places() const { return clients_places_; }
+  // Its client holds a stream back for want of a place, and none has been freed for that yet.
+  [[nodiscard]] bool wants_place() const { return places_wanted_ > 0; }
+  void note_freed_place() { places_wanted_ -= wants_place() ? 1 : 0; }
   [[nodiscard]] bool owes_any() const { return !owed_.empty(); }
   void send_owed();
 
@@ -71,6 +74,7 @@ class Messenger {
   std::optional<Part> part_;
   std::optional<size_t> clients_places_;
   size_t told_places_ = 0;
+  size_t places_wanted_ = 0;
 };
 
 }  // namespace refract::relay

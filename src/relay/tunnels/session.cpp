@@ -263,15 +263,7 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }
-    const auto lacks_room = [this] {
-      return !context_.admission.has_room_for_stream(*context_.settings, streams_.size());
-    };
-    const bool has_place = streams_.size() < context_.settings->fleet().limits.streams_per_tunnel;
-    if (has_place && context_.admission.has_room_for_stream(*context_.settings, streams_.size(),
-                                                            Admission::Held::kFirmly)) {
-      context_.sessions.make_room(lacks_room, now, id_);
-    }
-    if (!has_place || lacks_room()) {
+    if (!find_room_for_stream(now)) {
       tunnel_->close(event.stream, tunnel::Ending::kOverLimit);
       return;
     }
@@ -282,6 +274,26 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
   }
 }
 
+bool Session::find_room_for_stream(Instant now) {
+  using enum Admission::Held;
+  const auto has_room = [this](Admission::Held held) {
+    return context_.admission.has_room_for_stream(*context_.settings, streams_.size(), held);
+  };
+  if (!has_room(kFirmly)) {
+    return false;
+  }
+  // Leftovers hold places that the client takes for free.
+  const size_t most = context_.settings->fleet().limits.streams_per_tunnel;
+  while (streams_.size() >= most && streams_.size() - stalled_.size() < most) {
+    drop_stalled_upload(now);
+  }
+  if (streams_.size() >= most) {
+    return false;
+  }
+  context_.sessions.make_room([&] { return !has_room(kNow); }, now, id_);
+  return has_room(kNow);
+}
+
 void Session::handle_messages(Instant now) {
   while (requests_.paid_until() <= now) {
     const auto message = tunnel_->poll_message();
@@ -290,6 +302,9 @@ void Session::handle_messages(Instant now) {
     }
     requests_.spend(kRequestGap, kRequestBurst, now);
     messenger_.answer(*message, now);
+    if (message->type == tunnel::MessageType::kWantPlaces) {
+      review_uploads(now);
+    }
   }
   wake_by(requests_.paid_until());
 }
@@ -336,16 +351,20 @@ void Session::send_datagrams(Instant now) {
   wake_by(now + 1us);
 }
 
+size_t Session::places() const {
+  return std::min<size_t>(context_.settings->fleet().limits.streams_per_tunnel,
+                          messenger_.clients_places().value_or(tunnel::Limits().streams));
+}
+
+// A client with no place left holds its streams back. One of 0.5.0 does not say so.
+// Its tunnel may be full before ours is, since it also counts streams that we are done with.
 bool Session::lacks_places() const {
-  const size_t places =
-      std::min<size_t>(context_.settings->fleet().limits.streams_per_tunnel,
-                       messenger_.clients_places().value_or(tunnel::Limits().streams));
-  return streams_.size() > places * 3 / 4;
+  return streams_.size() > places() * 3 / 4 &&
+         (messenger_.wants_place() || !messenger_.clients_places());
 }
 
 void Session::review_uploads(Instant now) {
   for (size_t turn = 0; turn < kStreamsPerTurn; ++turn) {
-    // A client with no place left holds its streams back, so the relay would never see it ask.
     if (!stalled_.empty() && lacks_places() && now < silent_for(kLongestPauseWithStreams)) {
       drop_stalled_upload(now);
     } else if (!abandoned_.empty() &&
@@ -366,7 +385,9 @@ void Session::drop_stalled_upload(Instant now) {
   stalled_.erase(stalled_.begin());
   update_gauges(now);
   if (Stream& stream = *streams_.at(id); stream.has_stalled()) {
-    stream.give_way();
+    if (stream.give_way() && streams_.size() <= places()) {
+      messenger_.note_freed_place();
+    }
     streams_.erase(id);
   } else {
     abandoned_.emplace_back(id, now);

@@ -74,6 +74,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool is_over(Instant now) const;
   [[nodiscard]] Use use() const override;
   void handle_seat(Instant now) override;
+  [[nodiscard]] size_t places() const;
   [[nodiscard]] bool lacks_places() const;
   void review_uploads(Instant now);
   void list_as_hoarder(Instant since);
@@ -82,6 +83,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   void review_absence(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
+  bool find_room_for_stream(Instant now);
   void handle_messages(Instant now);
   void move_streams(Instant now);
   void send_datagrams(Instant now);
