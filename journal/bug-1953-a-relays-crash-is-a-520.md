@@ -8,6 +8,6 @@
 
 **Fix.** Only `Ending::kReset` becomes an answer. Any other failure resets the program.
 
-**Cost.** Java repeats such a request after a crash, as it did before that fix.
+**Cost.** Java repeated such a request after a crash, until [bug 2020](bug-2020-java-posts-twice-after-a-crash.md) was fixed.
 
 **Test.** `Forwarder.OnlyTheSitesOwnResetBecomesAnAnswer`.

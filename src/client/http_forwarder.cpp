@@ -147,13 +147,17 @@ Bytes HttpForwarder::read_end(bool has_begun) {
 // Java repeats a request that has drawn nothing but a 100. The last byte of a 2xx stays held: with
 // a whole answer, curl would take its cut upload for a success.
 Bytes HttpForwarder::read_failure(tunnel::Ending ending) {
-  if (ending != tunnel::Ending::kReset) {
-    return {};
+  const bool is_sites = ending == tunnel::Ending::kReset;
+  if (stage_ == Stage::kHead && std::exchange(has_hidden_answer_, false)) {
+    if (is_sites) {
+      return refuse("The site reset the connection without a final answer.");
+    }
+    // For want of its last byte, the program goes on to read the reset.
+    Bytes cut = http_refusal(kUnreadableAnswer, "The proxy lost its connection to the site.");
+    cut.pop_back();
+    return cut;
   }
-  if (stage_ == Stage::kHead && has_hidden_answer_) {
-    return refuse("The site reset the connection without a final answer.");
-  }
-  return may_wait_in_vain() ? stop_waiting() : Bytes();
+  return is_sites && may_wait_in_vain() ? stop_waiting() : Bytes();
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {

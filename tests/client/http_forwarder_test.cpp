@@ -215,10 +215,22 @@ TEST_P(Forwarder, OnlyTheSitesOwnResetBecomesAnAnswer) {
          {tunnel::Ending::kReset, tunnel::Ending::kTunnelLost, tunnel::Ending::kOverLimit}) {
       ask(kChunked);
       answer(std::string("HTTP/1.1 ") + status + "\r\n\r\n");
-      EXPECT_EQ(http().read_failure(ending).empty(), ending != tunnel::Ending::kReset) << status;
+      EXPECT_EQ(as_text(http().read_failure(ending)).ends_with('\n'),
+                ending == tunnel::Ending::kReset)
+          << status;
       EXPECT_EQ(http().has_answered(), ending == tunnel::Ending::kReset) << status;
     }
   }
+}
+
+TEST_P(Forwarder, ALostTunnelBeginsAnAnswerWhereAnInterimOneBecameA100) {
+  ask(kChunked);
+  EXPECT_EQ(http().read_failure(tunnel::Ending::kTunnelLost), Bytes());
+  ask(kChunked);
+  answer("HTTP/1.1 102 Processing\r\n\r\n");
+  EXPECT_THAT(std::string(as_text(http().read_failure(tunnel::Ending::kTunnelLost))),
+              testing::AllOf(StartsWith("HTTP/1.1 520 "), HasSubstr("\r\n\r\nThe proxy")));
+  EXPECT_EQ(http().read_failure(tunnel::Ending::kTunnelLost), Bytes());
 }
 
 TEST_P(Forwarder, AProgramThatSendsUntilItHasAWholeAnswerGetsOne) {
