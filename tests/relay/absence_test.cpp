@@ -232,6 +232,19 @@ TEST_F(AbsenceTest, NorIfTheyLeaveNoneForAHeavyUsersStream) {
   EXPECT_EQ(resets(), 0);
 }
 
+TEST_F(AbsenceTest, OneWhoIsHeavyOnlyByItsStalledUploadsStillGetsIn) {
+  for (int count = 0; count < 12; ++count) {
+    abandon_an_upload();
+  }
+  go_on(1min);
+  const Counted others(context.stats.streams, 920);
+  const Counted firm(context.admission.firm_streams(), 920);
+  context.admission.set_descriptors(1000);
+  connect();
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(resets(), 1);
+}
+
 TEST_F(AbsenceTest, AfterTheShardsOwnOutageUsersHaveTimeToComeBack) {
   context.sessions.absentees().note_arrival(now);
   connect();

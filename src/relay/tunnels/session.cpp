@@ -275,11 +275,8 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
 }
 
 bool Session::find_room_for_stream(Instant now) {
-  using enum Admission::Held;
-  const auto has_room = [this](Admission::Held held) {
-    return context_.admission.has_room_for_stream(*context_.settings, streams_.size(), held);
-  };
-  if (!has_room(kFirmly)) {
+  if (!context_.admission.has_room_for_stream(*context_.settings, streams_.size() - stalled_.size(),
+                                              Admission::Held::kFirmly)) {
     return false;
   }
   // Leftovers hold places that the client takes for free.
@@ -290,8 +287,11 @@ bool Session::find_room_for_stream(Instant now) {
   if (streams_.size() >= most) {
     return false;
   }
-  context_.sessions.make_room([&] { return !has_room(kNow); }, now, id_);
-  return has_room(kNow);
+  const auto lacks_room = [this] {
+    return !context_.admission.has_room_for_stream(*context_.settings, streams_.size());
+  };
+  context_.sessions.make_room(lacks_room, now, id_);
+  return !lacks_room();
 }
 
 void Session::handle_messages(Instant now) {
