@@ -6,6 +6,16 @@
 
 **Cause.** Behind a shut window a close looks like a blocked write.
 
-**What lost,** on paper. To widen every window that has long been shut: each blocked program could then leave 17 MB more, which it takes for sent. To read a byte now and then opens no window.
+**Tried.** The client widened every shut window whose program it could not see. In the lab, 36 such programs wrote 1 to 36 MB to a direct server that read nothing, and closed. One run each:
+
+| | Closed with bytes in its own kernel | Still blocked, and so safe |
+|---|---|---|
+| As it is | 5, 6 and 7 MB | From 8 MB |
+| Widened | 22 and 23 MB | From 24 MB |
+
+So the loss only moves to other sizes, and the programs in between can no longer be given an error. It was not kept.
+
+**Why no buffer fixes it.** While the tunnel takes nothing, the client can take only some bounded amount. A program that writes a little more still returns from its write, and closes. Its kernel then gives up by a clock that only an open window restarts.
+To open the window a little every few minutes would gain time, and is the one thing left to try. It takes a segment or more each time, so a stall with no end would still outlast it.
 
 **Test.** The second case of `test_a_closed_programs_bytes_are_not_left_in_its_socket`, expected to fail. So is the first under Wine, where the fix of bug 1703 does nothing, and under QEMU, which likely hides the program's socket.

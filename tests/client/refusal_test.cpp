@@ -1,6 +1,7 @@
 // A relay that lacks a port, or a place in the tunnel.
 
 #include "client/echo_client.hpp"
+#include "tunnel/loopback.hpp"
 
 namespace refract::client {
 namespace {
@@ -56,6 +57,37 @@ TEST_F(ClientTest, AStreamBeyondItsRelaysLimitWaitsForAPlace) {
   client_.close(first, Ending::kReset, world_.now());
   world_.run(15s, is_answered);
   EXPECT_TRUE(programs_[third].ready);
+}
+
+TEST(Streams, AskOnceForEachPlaceAndSayWhenFewerWait) {
+  Instant now{1s};
+  const auto ends = std::make_shared<tunnel::Loopback>();
+  const auto session = std::make_shared<Session>(tunnel::Greeting{}, tunnel::Secret{}, now);
+  session->tunnel = {ends, &ends->near_end()};
+  session->tunnel->set_stream_limit(1);
+  session->demand = DemandModel(std::make_shared<History>());
+  Streams streams;
+  const auto request_after_opening = [&](int count) {
+    for (; count > 0; --count) {
+      streams.open({"blocked.example", 443}, now);
+    }
+    now += 1s;
+    streams.place_waiting(session, now);
+    streams.ask_for_places(*session, true, now);
+    ends->exchange(now);
+    Bytes bodies;
+    while (const auto message = ends->far_end().poll_message()) {
+      append(bodies, message->body);
+    }
+    return bodies;
+  };
+  EXPECT_EQ(request_after_opening(1), Bytes());
+  EXPECT_EQ(request_after_opening(2), Writer().u32(2).u32(2).take());
+  EXPECT_EQ(request_after_opening(0), Bytes());
+  EXPECT_EQ(request_after_opening(1), Writer().u32(1).u32(3).take());
+  streams.fail_waiting(session.get(), now += kLongestStall);
+  EXPECT_EQ(request_after_opening(0), Writer().u32(0).u32(0).take());
+  EXPECT_EQ(request_after_opening(0), Bytes());
 }
 
 TEST_F(ClientTest, ARelayThatNamesNoLimitGetsNoMoreThan512) {
