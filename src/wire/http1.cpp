@@ -200,6 +200,12 @@ void Http1Parser::handle_framing_line() {
     state_ = State::kMalformed;
     return;
   }
+  // Programs skip spaces before a chunk's size, and any extension. Beast takes fewer.
+  const bool is_trailer = lines_.find_first_not_of("\r\n") != std::string::npos;
+  if (const size_t size_at = line.find_first_not_of(" \t");
+      kind_ != Kind::kRequests && !is_trailer && size_at < line.find(';')) {
+    line = std::string(absl::StripAsciiWhitespace(line.substr(0, line.find(';'))));
+  }
   lines_ += line + "\r\n";
   lines_.erase(0, put(lines_));
 }

@@ -146,6 +146,16 @@ TEST_P(Forwarder, PassesChunksAsServersTakeThem) {
   }
 }
 
+TEST_P(Forwarder, PassesAnAnswersChunksAsProgramsTakeThem) {
+  for (const std::string body : {"2;sig=a/b==\r\nok\r\n1;\r\n!\r\n0;=\r\n\r\n",
+                                 "   2\r\nok\r\n\t1 ;a\r\n!\r\n 0\r\nA: b;c\r\n d\r\n\r\n"}) {
+    ask(kGet);
+    EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body + "more"),
+                EndsWith(body));
+    EXPECT_TRUE(http().has_answered());
+  }
+}
+
 TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
   for (const std::string body : {"x\r\n", "1\r\nab\r\n", "fffffffffffffffff\r\n"}) {
     ask(kChunked);
