@@ -477,6 +477,22 @@ TEST_F(AbsenceTest, ThoseThatGaveWayDoNotCountAgainWhenAnotherEnds) {
   EXPECT_EQ(context.stats.streams, 15);
 }
 
+TEST_F(AbsenceTest, RefusedStreamsKeepNoOtherOut) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 1;
+  context.settings = settings_of(fleet);
+  for (int count = 0; count < 50; ++count) {
+    id = client->open({"198.18.0.1", 443}).value();
+  }
+  exchange(1);
+  ASSERT_EQ(client->ending(id), Ending::kOverLimit);
+  EXPECT_GT(context.stats.reserved(), 50 << 10) << "what they do hold still counts";
+  next_user();
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->ending(id), std::nullopt);
+}
+
 TEST_F(AbsenceTest, NoneGivesWayInANearlyFullTunnelWhoseUserWantsNoFurtherStream) {
   client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
   for (int count = 0; count < 16; ++count) {

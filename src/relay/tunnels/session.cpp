@@ -39,6 +39,13 @@ tunnel::Limits limits_of(const config::Limits& limits) {
           .receive_budget = bytes / 4};
 }
 
+size_t bytes_held(const tunnel::Tunnel& tunnel) {
+  // It has no socket and no buffer.
+  constexpr size_t kPerEvictedStream = 1 << 10;
+  return tunnel.buffered() + tunnel.granted() + tunnel.datagrams_held() +
+         tunnel.evicted_count() * kPerEvictedStream;
+}
+
 }  // namespace
 
 Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
@@ -110,7 +117,7 @@ void Session::poke(Instant now) {
     return;
   }
   messenger_.tell_seat();
-  buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
+  buffered_.set(bytes_held(*tunnel_));
   update_gauges(now);
   if (tunnel_->has_news() || !ready_.empty() || messenger_.owes_any()) {
     queued_ = true;
@@ -264,7 +271,7 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
       return;
     }
     if (!find_room_for_stream(now)) {
-      tunnel_->close(event.stream, tunnel::Ending::kOverLimit);
+      tunnel_->evict(event.stream);
       return;
     }
     streams_[event.stream] = std::make_unique<Stream>(context_, *this, event.stream);
@@ -415,7 +422,7 @@ void Session::charge_datagram(DatagramRate::Way way, size_t bytes, Instant now) 
 
 // A tunnel may take an eighth of what is spare each way, so the greedy ones give way first.
 void Session::account() {
-  buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
+  buffered_.set(bytes_held(*tunnel_));
   const tunnel::Limits most = limits_of(context_.settings->fleet().limits);
   const size_t share = std::min(context_.admission.spare_memory(*context_.settings) / 8,
                                 has_small_seat() ? kSmallSeatsBuffer : SIZE_MAX);
