@@ -218,7 +218,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
-  keep_ended_consents(files, change, text);
+  keep_ended_consents(files, change, text, changed);
   const std::set<std::string> relearned =
       keep_replaced_profiles(files, change, text, state, changed);
   hold_new_taps_back(files, change, text);
@@ -260,9 +260,8 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   };
   const bool has_new_opt_out = lacks_opt_out(last_sent(files)) ||
                                std::ranges::any_of(change.nodes, lacks_opt_out, &Holding::fleet);
-  std::ranges::copy(marks_of_ended_consents(files, release, changed),
-                    std::back_inserter(station.opt_outs));
-  std::ranges::sort(station.opt_outs);
+  note_ended_consents(files, fleet, changed, state);
+  station.opt_outs = marks_for_bundle(fleet, state);
   const bool is_handed_out = std::ranges::any_of(change.nodes, [&](const Holding& held) {
     return fleet.is_relay(held.node) && held.in_force.contains(FleetFiles::kBundleName);
   });

@@ -347,9 +347,11 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job) {
 }
 
 // Returns how many jobs were dropped.
-size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs) {
+size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, io::Descriptor relearning) {
   size_t dropped = 0;
   const bool delivered = try_change(files, [&](Change& change) {
+    // Only now can no other change come first.
+    relearning = io::Descriptor();
     for (const Job& job : jobs) {
       dropped += save(files, change, job) ? 0 : 1;
     }
@@ -379,15 +381,17 @@ void check_consent(const Examiner& examiner, Options& options) {
 }
 
 // This is saved at once, since the survey may fail, and another may be posting just now.
-void end_consents(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
+// Returns the lock for relearning, if a consent has ended.
+io::Descriptor end_consents(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
   const auto consenting = [&](const std::string& host) {
     const auto record = parse_record(files.read(record_name(host)));
     return record && record->consent.posts ? record : std::nullopt;
   };
   if (std::ranges::none_of(hosts,
                            [&](const std::string& host) { return consenting(host).has_value(); })) {
-    return;
+    return io::Descriptor();
   }
+  io::Descriptor relearning = lock_for_relearning(files);
   // A node that misses this change is reported with the next.
   std::ignore = try_change(files, [&](Change& change) {
     for (const std::string& host : hosts) {
@@ -395,9 +399,12 @@ void end_consents(const io::FleetFiles& files, const std::vector<std::string>& h
         record->consent = {};
         record->profile = kNoProfile;
         put_record(change.files, host, *record);
+        change.state.ended_consents.try_emplace(host);
       }
     }
   });
+  fmt::print("A consent ends. If this survey is cut short, run it again, or `refractctl apply`.\n");
+  return relearning;
 }
 
 std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::string>& hosts,
@@ -427,9 +434,8 @@ void survey(const io::FleetFiles& files, Options options) {
   check_consent(examiner, options);
   const bool by_name = !options.hosts.empty() || !options.file.empty();
   const std::vector<std::string> hosts = hosts_to_survey(files, options);
-  if (by_name && !options.consent.posts) {
-    end_consents(files, hosts);
-  }
+  io::Descriptor relearning =
+      by_name && !options.consent.posts ? end_consents(files, hosts) : io::Descriptor();
   std::vector<Job> jobs = jobs_for(files, hosts, by_name);
   if (!std::ranges::all_of(jobs, &Job::is_by_hand)) {
     io::Browsing::check_host(examiner.persona);
@@ -445,7 +451,7 @@ void survey(const io::FleetFiles& files, Options options) {
 
   compare(jobs);
   const size_t working = std::ranges::count_if(jobs, &Job::passed);
-  const size_t dropped = save(files, jobs);
+  const size_t dropped = save(files, jobs, std::move(relearning));
   if (std::ranges::any_of(jobs, &Job::is_spared)) {
     throw Error(
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "

@@ -10,6 +10,7 @@
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_lists.hpp"
+#include "apps/refractctl/site_records.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -38,6 +39,11 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
                    listing.host);
       }
       forget_survey(change, listing.host);
+      // This command is the operator's word that the site has consented.
+      if (change.state.ended_consents.contains(listing.host) &&
+          !file_holds_only_get(listing.profile)) {
+        change.state.ended_consents.erase(listing.host);
+      }
     }
   });
 }

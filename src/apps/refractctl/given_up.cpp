@@ -75,6 +75,11 @@ class Union {
     for (const auto& [host, marks] : branch.state().starters) {
       state_.starters[host].insert(marks.begin(), marks.end());
     }
+    for (const auto& [host, marks] : branch.state().ended_consents) {
+      if (fleet.find_decoy(host) == nullptr) {
+        state_.ended_consents[host].insert(marks.begin(), marks.end());
+      }
+    }
     for (const auto& [host, hashes] : branch.state().former) {
       state_.former[host] = interleaved(state_.former[host], hashes);
     }

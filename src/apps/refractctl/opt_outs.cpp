@@ -33,6 +33,11 @@ void note_starters_before_first_state(const io::FleetFiles& files, const config:
   }
 }
 
+config::OptOut parse_mark(const std::string& hex) {
+  const Bytes mark = from_hex(hex).value();
+  return Reader(mark).array<sizeof(config::OptOut)>();
+}
+
 }  // namespace
 
 void note_starter(State& state, const std::string& host, std::string_view profile) try {
@@ -88,12 +93,20 @@ void note_former_starters(const io::FleetFiles& files, const config::Fleet& flee
 std::vector<config::OptOut> opt_outs_of(const config::Fleet& fleet, const State& state) {
   std::vector<config::OptOut> marks;
   for (const auto& [host, starters] : state.starters) {
-    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
-      continue;
+    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) > 0) {
+      std::ranges::transform(starters, std::back_inserter(marks), parse_mark);
     }
-    for (const std::string& hex : starters) {
-      const Bytes mark = from_hex(hex).value();
-      marks.push_back(Reader(mark).array<sizeof(config::OptOut)>());
+  }
+  std::ranges::sort(marks);
+  return marks;
+}
+
+std::vector<config::OptOut> marks_for_bundle(const config::Fleet& fleet, const State& state) {
+  std::vector<config::OptOut> marks = opt_outs_of(fleet, state);
+  for (const auto& [host, starters] : state.ended_consents) {
+    if (const config::Decoy* table = fleet.find_decoy(host);
+        table == nullptr || (table->unlisted && !table->opted_out)) {
+      std::ranges::transform(starters, std::back_inserter(marks), parse_mark);
     }
   }
   std::ranges::sort(marks);

@@ -20,6 +20,10 @@ void note_former_starters(const io::FleetFiles& files, const config::Fleet& flee
 
 std::vector<config::OptOut> opt_outs_of(const config::Fleet& fleet, const State& state);
 
+// Those, and the marks of each ended consent whose site is not listed. No relay takes such a site's
+// flows over, so it would get every POST.
+std::vector<config::OptOut> marks_for_bundle(const config::Fleet& fleet, const State& state);
+
 // For each opt-out that was sent, the id of a state that had it. A later state that lacks the
 // opt-out has taken it back, and any other has never heard of it. It stays in the operator's
 // folder.

@@ -4,7 +4,6 @@
 
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/site_survey.hpp"
-#include "config/bundle.hpp"
 
 namespace refract::ctl {
 
@@ -15,16 +14,20 @@ void put_record(Contents& changed, const std::string& host, const SiteRecord& re
 // A bad file does too: that is check_fleet()'s to report, unless a survey replaces it.
 bool file_holds_only_get(const io::Path& stored);
 
-// Leaves a site as it is in force if `text` would newly have users send it what it has not
-// consented to. To refuse would hold up the next opt-out.
-void keep_ended_consents(const io::FleetFiles& files, const Change& change,
-                         config::FleetText& text);
+// Held by the survey that ends a consent. Until that has its result, the site stays listed: it may
+// be a user's only way to the profile that replaces its POSTs.
+[[nodiscard]] io::Descriptor lock_for_relearning(const io::FleetFiles& files);
 
-// Of the starters of the sites that are unlisted with such a profile. Clients keep an unlisted site
-// unless the bundle has its mark, and it gets all that they send.
-std::vector<config::OptOut> marks_of_ended_consents(const io::FleetFiles& files,
-                                                    const Release& release,
-                                                    const Contents& changed);
+// Leaves a site as it is in force if `text` would newly have users send it what it has not
+// consented to, and unlists one whose consent was ended by a survey that did not finish. To refuse
+// would hold up the next opt-out.
+void keep_ended_consents(const io::FleetFiles& files, const Change& change, config::FleetText& text,
+                         Contents& changed);
+
+// Notes the starters of the sites whose profiles go beyond their consent, and forgets the sites
+// that have consented again.
+void note_ended_consents(const io::FleetFiles& files, const config::Fleet& fleet,
+                         const Contents& changed, State& state);
 
 // Notes which sites this change unlists without a survey's word, so that surveys leave them so.
 void note_unlisted_by_hand(const io::FleetFiles& files, const config::Fleet& in_force,

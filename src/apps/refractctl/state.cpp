@@ -31,6 +31,9 @@ std::string body_of(const State& state) {
   if (!state.revoked.backplane_keys.empty()) {
     body["replaced"] = state.revoked.backplane_keys;
   }
+  if (!state.ended_consents.empty()) {
+    body["ended_consents"] = state.ended_consents;
+  }
   return body.dump(1) + "\n";
 }
 
@@ -40,6 +43,7 @@ State decode(std::string_view text) try {
   state.revoked = {body.value("removed", state.revoked.nodes),
                    body.value("last_unnoted_id", state.last_id),
                    body.value("replaced", state.revoked.backplane_keys)};
+  state.ended_consents = body.value("ended_consents", state.ended_consents);
   state.id = text.substr(0, FleetFiles::kStateIdSize);
   return state;
 } catch (const std::exception&) {

@@ -51,6 +51,9 @@ struct State {
   std::map<std::string, std::vector<std::string>> former;
   // The marks of the starters that users may hold of profiles that are listed no more.
   std::map<std::string, std::set<std::string>> starters;
+  // The sites that have ended a consent to POSTs, each with the marks of its starters until then.
+  // This outlives a site's record and its table.
+  std::map<std::string, std::set<std::string>> ended_consents;
   // The live station keys, and those that `key retire` has deleted.
   std::vector<uint8_t> keys;
   std::set<uint8_t> retired;

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 import tempfile
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -198,6 +199,49 @@ def test_an_editors_older_copy_brings_no_consent_back(operator: Operator) -> Non
     operator.ctl("apply")
     for key in ("profile", "earlier_profiles"):
         assert operator.listed()[name][key] == in_force[key]
+
+
+def marks(operator: Operator) -> set[str]:
+    shown = operator.ctl("bundle", "show", "bundle.txt")
+    return {line for line in shown.splitlines() if line.startswith("opted out")}
+
+
+def test_the_next_change_ends_a_consent_whose_survey_was_cut_short(operator: Operator) -> None:
+    name = operator.names[0]
+    give_consent(operator, name)
+    words = [BIN / "refractctl", "decoy", "survey", name, "--pause", 600]
+    with subprocess.Popen(operator.lab.command("operator", words), cwd=operator.folder,
+                          stdout=subprocess.PIPE, text=True) as survey:
+        try:
+            assert survey.stdout and any(line.startswith("Surveying") for line in survey.stdout)
+            operator.ctl("bundle")
+            assert name in operator.listed() and not marks(operator)
+        finally:
+            survey.kill()
+    operator.ctl("bundle")
+    assert name not in operator.listed() and marks(operator)
+    assert f"relisted   {name}" in operator.ctl("decoy", "survey")
+    assert not marks(operator)
+
+
+@pytest.mark.parametrize("passes", [False, True])
+def test_the_end_of_a_consent_outlasts_a_removal(operator: Operator, passes: bool) -> None:
+    name, fleet = operator.names[0], operator.folder / "fleet.toml"
+    give_consent(operator, name)
+    in_editor, addresses = fleet.read_text(), operator.listed()[name]["addresses"]
+    if not passes:
+        operator.resolve(name)
+    operator.ctl("decoy", "survey", name, *QUICK, ok=passes)
+    before = marks(operator)
+    operator.ctl("decoy", "remove", name)
+    after = marks(operator)
+    fleet.write_text(in_editor)
+    operator.ctl("apply")
+    assert name not in operator.listed()
+    assert after and before <= after == marks(operator)
+    operator.ctl("decoy", "add", name, "--profile", "posts.profile", "--address", *addresses)
+    operator.ctl("apply")
+    assert name in operator.listed() and not marks(operator)
 
 
 def test_the_first_survey_after_050_learns_again_what_is_not_unlisted(operator: Operator) -> None:
