@@ -220,6 +220,36 @@ def test_a_packet_socket_can_ask_for_a_lease_and_no_more(wire: socket.socket, ev
         assert reached() == [53, 67]
 
 
+@pytest.mark.parametrize("tags", ["8100 0005", "88a8 0005", "9100 0005", "8100 0005 8100 0007",
+                                  "88a8 0005 8100 0007", "88a8 0005 8100 0007 8100 0009"])
+def test_vlan_tags_take_no_packet_past_the_block(wire: socket.socket, tags: str) -> None:
+    head = mac(ROUTER_MAC) + mac(USER_MAC) + bytes.fromhex(tags)
+    head += datagram(9, 9, text=SECRET)[12:42]
+    kernel.need_egress_hook()
+    block()
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as program:
+        assert not leaves(wire, program, "wan", 0, head=head)
+        shell("nft flush ruleset")
+        assert not leaves(wire, program, "wan", 0, head=head)
+        run([SCRIPT, "down"])
+        assert leaves(wire, program, "wan", 0, head=head)
+
+
+def test_what_an_upper_link_has_passed_may_be_tagged_below_it(wire: socket.socket) -> None:
+    """Not every kernel has VLAN links, so the two steps are shown apart."""
+    passed = 0x72660001
+    kernel.need_egress_hook()
+    shell("ip link add upper link wan up type macvlan")
+    block()
+    run(["nft", "table netdev below { chain unmarked { type filter hook egress device wan "
+                f"priority -1; ether type 0x888e meta mark != {passed} drop; }}; }}"])
+    ends = mac(ROUTER_MAC) + mac(USER_MAC)
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as program:
+        assert leaves(wire, program, "upper", 0, head=ends + bytes.fromhex("888e"))
+        program.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, passed)
+        assert leaves(wire, program, "wan", 0, head=ends + bytes.fromhex("88a80005 81000007 888e"))
+
+
 @pytest.mark.parametrize("plug", [
     "ip link add guest link wan type macvlan",
     "ip link add guest type veth peer port; ip link add hub up type bridge; "
