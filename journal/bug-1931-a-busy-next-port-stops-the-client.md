@@ -9,5 +9,6 @@
 **Fix.** The client warns, and runs without that port. To take any free one would help nobody, since programs would not know it.
 
 **Cost.** Of the direct sites, only private addresses are then served. A client that gets the port still keeps a later program from it.
+That is no bug but what any listener does: the manual and the changelog name the port, and `--listen` moves it.
 
 **Test.** `test_a_taken_port_for_direct_sites_does_not_stop_the_client`.

@@ -36,7 +36,7 @@ It failed by five flows of [bug 1921](bug-1921-a-gate-sends-no-reset.md), and by
 | 28 `lost` | The 13 that were read each followed a relay's cut of over 7 s |
 | 470 `broken_fallback`, 2,070 `silent_cut`, 21 `long_wait` | Not traced |
 
-A tester (a model) of the device's fixes also saw root's packet socket send past the block behind two VLAN tags, and `--listen` at port 65535 give direct sites a random one.
+A tester (a model) of the device's fixes also saw root's packet socket send past the block behind [two VLAN tags](bug-2140-vlan-tags-pass-the-block.md), and `--listen` at [port 65535](bug-2141-no-port-follows-the-last.md) give direct sites a random one.
 
 ## Leads
 

@@ -55,7 +55,7 @@ void Device::handle_syn(const tcp::Segment& syn, Instant now) {
 
 bool Device::carry(const UdpPacket& datagram, Instant now) {
   if (datagram.destination.port == kDnsPort) {
-    host_.note_query(datagram.payload, datagram.destination.address);
+    host_.note_query(datagram.payload, datagram.source.address, datagram.destination.address);
     const Bytes answer = answer_query(datagram.payload, names_, rules_, host_.search_list());
     if (!answer.empty()) {
       host_.write(UdpPacket{datagram.destination, datagram.source, answer}.encode());

@@ -20,7 +20,7 @@ class Host {
   virtual void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload) = 0;
   virtual void close(StreamId id) = 0;
   // Before a datagram for port 53 is answered.
-  virtual void note_query(ByteView query, const IpAddress& server) = 0;
+  virtual void note_query(ByteView query, const IpAddress& asker, const IpAddress& server) = 0;
   // As it is now: it changes with the network.
   virtual const SearchList& search_list() = 0;
 };

@@ -36,7 +36,9 @@ struct Bench : Host {
     sent.emplace_back(id, peer.host);
   }
   void close(StreamId id) override { invariant(streams.erase(id) == 1, "closed twice"); }
-  void note_query(ByteView query, const IpAddress&) override { asked = asked_name(query); }
+  void note_query(ByteView query, const IpAddress&, const IpAddress&) override {
+    asked = asked_name(query);
+  }
   const SearchList& search_list() override { return search; }
 
   void wait(Duration time) {

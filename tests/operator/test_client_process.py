@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 from contextlib import ExitStack, contextmanager
+from itertools import takewhile
 
 import pytest
 
@@ -167,6 +168,14 @@ def test_a_taken_port_for_direct_sites_does_not_stop_the_client(command, decoys,
         await_hello(process, decoys)
 
 
+def test_the_last_port_leaves_direct_sites_none(command, decoys, tmp_path):
+    options = ["--direct", "192.168.1.9", "--listen", "127.0.0.1:65535"]
+    with client([*command, *options], tmp_path) as process:
+        log = "".join(takewhile(lambda line: "CONNECT proxy at" not in line, process.stdout))
+        assert re.findall(r"127.0.0.1:(\d+)", run(["ss", "-Hltn"])) == ["65535"]
+        assert "no port follows 65535" in log
+
+
 def test_a_lost_answer_that_the_system_calls_a_denial_is_asked_again(command, tmp_path):
     # The last source gives the verdict.
     (tmp_path / "nsswitch.conf").write_text("hosts: dns files\n")
@@ -225,8 +234,7 @@ def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, addr
 
 # The last is set up as systemd-resolved is.
 @pytest.mark.parametrize("name_server, upstream", [
-    pytest.param("127.0.0.1", "fe80::53%wan", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="bug 1935: the link is lost")),
+    ("127.0.0.1", "fe80::53%wan"),
     ("203.0.113.1", "203.0.113.1"), ("127.0.0.1", "203.0.113.1"), ("127.0.0.1", "240.0.0.2")])
 def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream):
     def serve(mark, *words):

@@ -110,9 +110,7 @@ void run(Arguments arguments) {
     arguments.settings.listen = proxy;
   }
   if (arguments.settings.direct.size() > 0) {
-    // Port 0 stands for any that is free.
-    proxy.port += proxy.port == 0 ? 0 : 1;
-    arguments.settings.listen_for_direct = proxy;
+    arguments.settings.direct_proxy_after = proxy;
   }
   arguments.settings.listening = [](const Endpoint& address) {
     spdlog::info("SOCKS5 and HTTP CONNECT proxy at {}", address.to_string());

@@ -54,6 +54,16 @@ asio::ip::tcp::acceptor listen_on_device(asio::io_context& io) {
   }
 }
 
+// A packet does not show which link a link-local server is on, but its asker's address is there
+// too.
+asio::ip::address with_link(const IpAddress& server, const IpAddress& asker) {
+  asio::ip::address address = to_asio({server, 0}).address();
+  if (address.is_v6() && address.to_v6().is_link_local()) {
+    return asio::ip::address_v6(address.to_v6().to_bytes(), Tun::link_of(asker));
+  }
+  return address;
+}
+
 class DeviceService : private device::Host {
  public:
   DeviceService(asio::io_context& io, Loop& loop, const Path& count, crypto::Random& random,
@@ -183,9 +193,9 @@ class DeviceService : private device::Host {
     loop_.release(id);
   }
 
-  void note_query(ByteView query, const IpAddress& server) override {
+  void note_query(ByteView query, const IpAddress& asker, const IpAddress& server) override {
     if (const auto name = device::asked_name(query)) {
-      note_query_at_device(timer_.get_executor(), *name, to_asio({server, 0}).address());
+      note_query_at_device(timer_.get_executor(), *name, with_link(server, asker));
     }
   }
 

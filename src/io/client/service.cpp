@@ -393,6 +393,15 @@ class Service : private client::Host {
   std::shared_ptr<void> device_;
 };
 
+// Port 0 stands for any that is free.
+Endpoint next_port(Endpoint proxy) {
+  if (proxy.port == UINT16_MAX) {
+    throw Error("no port follows {}, so give --listen a lower one", proxy.port);
+  }
+  proxy.port += proxy.port == 0 ? 0 : 1;
+  return proxy;
+}
+
 }  // namespace
 
 void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings) {
@@ -404,11 +413,12 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
     service->log_flows(settings.flow_log);
   }
   survive_broken_invariants();
-  if (settings.listen_for_direct) {
+  if (settings.direct_proxy_after) {
     spdlog::info("rules for direct sites: {}. This network sees what goes to those",
                  settings.direct.size());
     try {
-      const auto proxy = service->listen(*settings.listen_for_direct, Entrance::kForDirectSites);
+      const auto proxy =
+          service->listen(next_port(*settings.direct_proxy_after), Entrance::kForDirectSites);
       spdlog::info("the proxy for direct sites is at {}", proxy.to_string());
     } catch (const Error& error) {
       spdlog::warn("of the direct sites, only private addresses are served: {}", error.what());

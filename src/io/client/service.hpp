@@ -17,8 +17,8 @@ struct ClientSettings {
   // These sites cost no cover, and see the user's own address. None by default, since the censor
   // sees them too. Add those that refuse foreign visitors. See journal/whole-device.md.
   device::DirectRules direct;
-  // Where the proxy for those sites is served, if there are any.
-  std::optional<Endpoint> listen_for_direct;
+  // If there are any, their proxy is served at the port after this.
+  std::optional<Endpoint> direct_proxy_after;
   // Keeps other programs and machines from using the proxy; that gain is not measured. Empty by
   // default, since Chromium cannot give a SOCKS password. Set it on a shared machine; beyond
   // loopback it is required. See journal/bug-044-local-exposures.md.

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "io/system/files.hpp"
+#include "wire/address.hpp"
 #include "wire/bytes.hpp"
 
 namespace refract::io {
@@ -18,6 +19,8 @@ class Tun {
   static std::unique_ptr<Tun> open(asio::io_context& io, int descriptor,
                                    const std::function<void(ByteView)>& arrived,
                                    const std::function<void()>& removed);
+  // The number of the link that has this IPv6 source of a packet. 0 unless exactly one is found.
+  static uint32_t link_of(const IpAddress& source);
 
   virtual ~Tun() = default;
   // A packet that the kernel does not take is lost.

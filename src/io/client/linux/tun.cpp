@@ -1,5 +1,6 @@
 #include "io/client/tun.hpp"
 
+#include <ifaddrs.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -109,6 +110,23 @@ std::unique_ptr<Tun> Tun::open(asio::io_context& io, int descriptor,
                                const std::function<void(ByteView)>& arrived,
                                const std::function<void()>& removed) {
   return std::make_unique<LinuxTun>(io, descriptor, arrived, removed);
+}
+
+uint32_t Tun::link_of(const IpAddress& source) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) {
+    return 0;
+  }
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> all(first, freeifaddrs);
+  std::vector<uint32_t> links;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in6*>(each->ifa_addr);
+    if (address != nullptr && each->ifa_addr->sa_family == AF_INET6 &&
+        IpAddress::from_bytes(address->sin6_addr.s6_addr) == source) {
+      links.push_back(if_nametoindex(each->ifa_name));
+    }
+  }
+  return links.size() == 1 ? links[0] : 0;
 }
 
 }  // namespace refract::io

@@ -9,6 +9,8 @@ namespace {
 
 int Tun::receive_descriptor(const Path&) { refuse(); }
 
+uint32_t Tun::link_of(const IpAddress&) { refuse(); }
+
 void Tun::prepare(int) { refuse(); }
 
 std::unique_ptr<Tun> Tun::open(asio::io_context&, int, const std::function<void(ByteView)>&,
