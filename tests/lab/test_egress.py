@@ -66,6 +66,30 @@ def test_no_byte_reaches_a_relays_host_through_a_nat_that_nobody_has_named(
                 assert is_forbidden(lab, host, seconds), host
 
 
+def test_no_byte_reaches_a_relays_host_through_its_masquerading_router() -> None:
+    public, router = "198.19.100.1", "198.19.101.1"
+    with session.running("masq", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
+        relay = lab.plan.relays[0]
+        open_the_labs_ranges(lab)
+        lab.output("abroad", ["sh", "-ec", f"""
+            ip link add lan up type veth peer wan netns {lab.namespace(relay)}
+            ip address add {router} peer {relay.ipv4} dev lan
+            echo 1 >/proc/sys/net/ipv4/ip_forward"""])
+        lab.output("abroad", ["nft", "-f", "-"], f"""table ip public {{
+            chain in {{ type nat hook prerouting priority -100
+                        ip daddr {public} dnat to {relay.ipv4}; }}
+            chain back {{ type nat hook postrouting priority 100; oif lan snat to {router}; }}
+            }}""")
+        lab.output(relay, ["sh", "-ec", f"ip link set wan up; ip route add {router} dev wan; "
+                                        f"ip route add {public} via {router} src {relay.ipv4}"])
+        with lab.inside(relay):
+            server = socket.create_server(("0.0.0.0", PORT))
+            with socket.create_connection((public, PORT), 60), server.accept()[0] as looped:
+                assert looped.getpeername()[0] == router
+        with server:
+            assert is_forbidden(lab, public)
+
+
 def test_a_relay_learns_its_nat64s_prefix_from_its_resolver() -> None:
     with session.running("dns64", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
         origin, path = lab.plan.origin, fleet.fleet_file(lab)

@@ -41,6 +41,19 @@ std::optional<RouteAnswer> ask_for_route(int routing, const IpAddress& address) 
   return answer;
 }
 
+std::optional<IpAddress> address_in(std::optional<RouteAnswer> answer, uint16_t attribute) {
+  if (!answer || !answer->has_route()) {
+    return std::nullopt;
+  }
+  int left = sizeof answer->attributes;
+  for (rtattr* each = RTM_RTA(&answer->route); RTA_OK(each, left); each = RTA_NEXT(each, left)) {
+    if (each->rta_type == attribute) {
+      return IpAddress::from_bytes({static_cast<uint8_t*>(RTA_DATA(each)), RTA_PAYLOAD(each)});
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 HostAddresses::HostAddresses()
@@ -53,17 +66,11 @@ bool HostAddresses::contains(const IpAddress& address) const {
 }
 
 std::optional<IpAddress> HostAddresses::source_for(const IpAddress& address) const {
-  auto answer = ask_for_route(routing_.get(), address);
-  if (!answer || !answer->has_route()) {
-    return std::nullopt;
-  }
-  int left = sizeof answer->attributes;
-  for (rtattr* each = RTM_RTA(&answer->route); RTA_OK(each, left); each = RTA_NEXT(each, left)) {
-    if (each->rta_type == RTA_PREFSRC) {
-      return IpAddress::from_bytes({static_cast<uint8_t*>(RTA_DATA(each)), RTA_PAYLOAD(each)});
-    }
-  }
-  return std::nullopt;
+  return address_in(ask_for_route(routing_.get(), address), RTA_PREFSRC);
+}
+
+std::optional<IpAddress> HostAddresses::router_for(const IpAddress& address) const {
+  return address_in(ask_for_route(routing_.get(), address), RTA_GATEWAY);
 }
 
 }  // namespace refract::io

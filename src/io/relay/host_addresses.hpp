@@ -14,6 +14,8 @@ class HostAddresses {
   [[nodiscard]] bool contains(const IpAddress& address) const;
   // The address that a packet to `address` would come from. Nothing if there is no route.
   [[nodiscard]] std::optional<IpAddress> source_for(const IpAddress& address) const;
+  // Its first hop, unless it is on one of this host's links.
+  [[nodiscard]] std::optional<IpAddress> router_for(const IpAddress& address) const;
 
  private:
   Descriptor routing_;

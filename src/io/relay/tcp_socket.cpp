@@ -24,14 +24,17 @@ constexpr size_t kMostSourcesTried = 3;
 // With 10 s between them, a host that answers none has gone after the usual three minutes.
 constexpr int kSecondsBeforeProbes = 10, kProbes = 17;
 
-// Finds a connection that a NAT has turned back with the dialled address as its source, or ours.
-bool host_has_other_end(const Endpoint& own, const Endpoint& to) {
+// Finds a connection that a NAT has turned back. Its source is then our address, the dialled one,
+// or that of the router which masquerades it.
+bool host_has_other_end(const Endpoint& own, const Endpoint& to,
+                        const std::optional<IpAddress>& router) {
   const auto arrived_from = [&](const IpAddress& source) {
     return os::insight({own.address, to.port}, {source, own.port}).unread.has_value();
   };
   // With equal ports a socket would find itself.
   return own.address != to.address &&
-         (arrived_from(own.address) || (own.port != to.port && arrived_from(to.address)));
+         (arrived_from(own.address) || (own.port != to.port && arrived_from(to.address)) ||
+          (router && *router != to.address && arrived_from(*router)));
 }
 
 // The source that the kernel will choose, if it can be asked.
@@ -46,12 +49,14 @@ std::optional<IpAddress> default_source(const Endpoint& to) {
 
 class TcpSocket final : public relay::Socket, public TcpStream, private Poller::Watcher {
  public:
-  TcpSocket(Poller& poller, Descriptor socket, const Endpoint& to, Listener& listener)
+  TcpSocket(Poller& poller, Descriptor socket, const Endpoint& to,
+            const std::optional<IpAddress>& router, Listener& listener)
       : TcpStream(socket.get()),
         poller_(poller),
         listener_(listener),
         socket_(std::move(socket)),
-        to_(to) {}
+        to_(to),
+        router_(router) {}
   ~TcpSocket() override { poller_.forget(fd()); }
 
   bool watch() {
@@ -104,7 +109,7 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
     SocketAddress address;
     socklen_t size = sizeof address;
     getsockname(fd(), &address.any, &size);
-    return host_has_other_end(address.endpoint(), to_);
+    return host_has_other_end(address.endpoint(), to_, router_);
   }
 
   void handle_events(int /*fd*/, uint32_t events, Instant now) override {
@@ -122,6 +127,7 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   Listener& listener_;
   Descriptor socket_;
   Endpoint to_;
+  std::optional<IpAddress> router_;
   State state_ = State::kConnecting;
   // Received, as of the last ask_for_life().
   uint32_t segments_ = 0;
@@ -157,7 +163,7 @@ std::pair<Descriptor, int> start_connecting(const Endpoint& from, const Endpoint
 // it.
 TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
                        SourcePorts& ports, crypto::Random& random,
-                       relay::Socket::Listener& listener) {
+                       relay::Socket::Listener& listener, const std::optional<IpAddress>& router) {
   const IpAddress any = to.address.is_v4() ? IpAddress::from_bytes(ByteArray<4>{}) : IpAddress{};
   sources = sources.empty() ? std::span(&any, 1) : sources;
   const size_t first = absl::Hash<IpAddress>()(to.address) % sources.size();
@@ -176,7 +182,7 @@ TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAdd
     int error = 0;
     if (!ports.choose(to, random, [&](uint16_t port) {
           // An older connection within the host would pass for this one's other end.
-          if (host_has_other_end({own, port}, to)) {
+          if (host_has_other_end({own, port}, to, router)) {
             return true;
           }
           std::tie(fd, error) = start_connecting({source, port}, to);
@@ -184,7 +190,7 @@ TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAdd
         })) {
       ++full;
     } else if (error == 0) {
-      auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), to, listener);
+      auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), to, router, listener);
       return {socket->watch() ? std::move(socket) : nullptr};
     } else if (error != EADDRNOTAVAIL) {
       // Only an address that the host has lost leaves hope for the next.

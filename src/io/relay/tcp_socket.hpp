@@ -14,9 +14,10 @@ struct TcpAttempt {
 };
 
 // Starts connecting to a destination, from one of `sources` that has its family. With no sources
-// the kernel chooses.
+// the kernel chooses. `router` is the first hop on the way there.
 TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
                        SourcePorts& ports, crypto::Random& random,
-                       relay::Socket::Listener& listener);
+                       relay::Socket::Listener& listener,
+                       const std::optional<IpAddress>& router = {});
 
 }  // namespace refract::io
