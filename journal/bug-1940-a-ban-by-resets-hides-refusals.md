@@ -14,4 +14,7 @@
 
 **Left.** The relay still blames itself from the third failed destination on, and in a family in which no bytes arrive, until a connection is accepted. It can also do so if the second try takes over half a second.
 
+**A second attempt failed.** Refused dials were left out of the three. That mended `AndHoweverManySitesRefuse`, but `AFirewallThatRejectsOnlyNewConnectionsIsFoundOut` failed: the relay blamed every site, and stayed healthy.
+In both cases old streams carry bytes and every SYN draws a reset. Only a SYN to a host that is known to accept could tell them apart. That would be a second connection to a user's destination, which nobody asked for.
+
 **Tests.** `TwoFamilies.SoItIsIfTheDecoysRejectARelayThatCarriesBytes` and `AFirewallThatRejectsOnlyNewConnectionsIsFoundOut`. `AndHoweverManySitesRefuse` is the expected failure.

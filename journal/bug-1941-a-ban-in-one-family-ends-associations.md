@@ -9,4 +9,7 @@
 **Not fixed.** Judging associations by the whole way out again was weighed, and not built. A call in a family that has really died would then get no error, on a relay however busy.
 This bug needs a ban, and a relay that hears nothing at all in that family, and its user is told. So the old bug was worse.
 
+**A narrower attempt failed.** Only an association that had never been answered was judged by the whole way out. That mended this bug's test, but in `SoDoesAnAssociationAndTheNextGoesElsewhere` a call in a dead family got no error.
+In both tests the relay sends in that family and hears nothing, so no rule of its own can pass both.
+
 **Test.** `TwoFamilies.ABanInOneFamilyEndsNoAssociationThatOnlySends` is the expected failure.
