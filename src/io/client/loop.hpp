@@ -34,6 +34,8 @@ class Loop {
   Router& router() { return router_; }
   // For reads whose bytes are passed on at once.
   MutableBytes scratch() { return scratch_; }
+  // The gauge of connections that hold a long request, and have no stream for it.
+  size_t& long_requests() { return long_requests_; }
 
   void adopt(client::StreamId id, std::shared_ptr<StreamOwner> owner) {
     owners_[id] = std::move(owner);
@@ -54,6 +56,7 @@ class Loop {
   Instant armed_ = kNever;
   Duration lateness_ = 40us;
   absl::btree_map<client::StreamId, std::shared_ptr<StreamOwner>> owners_;
+  size_t long_requests_ = 0;
   Bytes scratch_ = Bytes(128 << 10);
 };
 

@@ -17,6 +17,8 @@ constexpr Duration kHandshakeTimeout = 30s;
 // A refused program may want to send its whole request before it reads the reply.
 constexpr Duration kRefusalTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
+// A request is held before its password is known, so few may be long at once.
+constexpr size_t kLongRequest = 16 << 10, kMostLongRequests = 128;
 // For a program to react to a reply: if that cannot be seen, and at the most.
 constexpr Duration kTimeForReply = 200ms, kMostTimeForReply = 5s;
 constexpr Duration kReplyLookInterval = 5ms;
@@ -107,7 +109,13 @@ void ProxyConnection::advance() {
 
 void ProxyConnection::shake_hands() {
   const MutableBytes buffer = loop_.scratch().first(kHandshakeRead);
-  handshake_.handle_input(buffer.first(program_.read(buffer)));
+  const ByteView input = buffer.first(program_.read(buffer));
+  set_request_size(request_size_ + input.size());
+  if (loop_.long_requests() > kMostLongRequests) {
+    end(Ending::kReset);
+    return;
+  }
+  handshake_.handle_input(input);
   const Bytes output = handshake_.poll_output();
   if (handshake_.state() == State::kFailed) {
     spdlog::warn("refused a program's request: {}", handshake_.error());
@@ -120,11 +128,17 @@ void ProxyConnection::shake_hands() {
       refuse(handshake_.reply(Ending::kOverLimit));
       return;
     }
+    set_request_size(0);
     stream_ = loop_.router().open(entrance_, handshake_.destination(), now());
     loop_.adopt(*stream_, shared(this));
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
   }
+}
+
+void ProxyConnection::set_request_size(size_t bytes) {
+  loop_.long_requests() -= std::exchange(request_size_, bytes) > kLongRequest ? 1 : 0;
+  loop_.long_requests() += bytes > kLongRequest ? 1 : 0;
 }
 
 void ProxyConnection::await_stream() {
@@ -300,6 +314,7 @@ void ProxyConnection::end(Ending ending) {
     close_after(program_.time_to_read(), std::move(socket()));
   }
   hang_up();
+  set_request_size(0);
   release(ending);
   if (const auto ended = std::exchange(ended_, nullptr)) {
     ended();

@@ -29,6 +29,7 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   void turn();
   void advance();
   void shake_hands();
+  void set_request_size(size_t bytes);
   bool open_port();
   void tend_association();
   void await_stream();
@@ -50,6 +51,7 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   ProgramSocket program_;
   // While there is no stream.
   Instant deadline_;
+  size_t request_size_ = 0;
   client::ProxyHandshake handshake_;
   std::function<void()> ended_;
   std::optional<client::StreamId> stream_;
