@@ -1,11 +1,13 @@
 #include "io/client/program_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/read.hpp>
+#include <thread>
 
 namespace refract::io {
 namespace {
@@ -50,6 +52,36 @@ TEST_F(ProgramSocketTest, SeesAFinThatWaitsBehindItsProgramsBytes) {
   EXPECT_FALSE(ours.insight().closed);
   program.close();
   EXPECT_TRUE(ours.insight().closed);
+}
+
+TEST_F(ProgramSocketTest, LetsALittleInEveryFewMinutesFromAProgramThatItCannotSee) {
+  ProgramSocket ours(accepted.native_handle());
+  const Endpoint elsewhere{IpAddress::parse("192.0.2.1").value(), 1};
+  ours.set_other_end(elsewhere, elsewhere);
+  program.non_blocking(true);
+  const auto window_is_shut = [&] {
+    std::error_code full;
+    program.write_some(asio::buffer(Bytes(1 << 16)), full);
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(program.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return full && info.tcpi_backoff > 1;
+  };
+  const auto comes_true = [](const auto& condition) {
+    for (int look = 0; look < 10'000 && !condition(); ++look) {
+      std::this_thread::sleep_for(1ms);
+    }
+    return condition();
+  };
+  ASSERT_TRUE(comes_true(window_is_shut));
+  ours.refresh();
+  const size_t before = ours.backlog();
+  for (Instant at{}; at < Instant{2min}; at += 1s) {
+    ours.rescue_if_closed(at);
+  }
+  EXPECT_TRUE(comes_true([&] { return ours.backlog() > before; }));
+  ASSERT_TRUE(comes_true(window_is_shut));
+  EXPECT_LT(ours.backlog(), before + 1'000'000);
 }
 
 TEST_F(ProgramSocketTest, SeesAProgramThatIsBoundToTheLoopbackDevice) {

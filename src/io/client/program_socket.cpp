@@ -13,6 +13,9 @@ namespace {
 constexpr std::chrono::seconds kQuietAfterFin{10};
 constexpr Duration kFirstCount = 250ms, kCountInterval = 1s;
 constexpr Duration kRescueInterval = 900ms;
+// A program that cannot be seen may have closed. Each byte that leaves restarts its kernel's clock.
+constexpr Duration kSipInterval = 90s;
+constexpr int kSip = 256 << 10;
 
 }  // namespace
 
@@ -43,13 +46,17 @@ void ProgramSocket::keep_alive(bool is_read) {
   }
 }
 
-void ProgramSocket::rescue_if_closed() {
-  if (!readable() || has_finished() || broken() || now() < next_rescue_) {
+void ProgramSocket::rescue_if_closed(Instant at) {
+  if (!readable() || has_finished() || broken() || at < next_rescue_) {
     return;
   }
-  next_rescue_ = now() + kRescueInterval;
+  next_rescue_ = at + kRescueInterval;
   if (const Insight other = insight(); other.closed && other.finished && backlog() > 0) {
     os::widen_window(fd());
+  } else if (other.unread || backlog() == 0 || std::exchange(backlog_, backlog()) != backlog()) {
+    next_sip_ = at + kSipInterval;
+  } else if (at >= next_sip_) {
+    os::widen_window(fd(), static_cast<int>(backlog_) + kSip);
   }
 }
 

@@ -25,8 +25,9 @@ class ProgramSocket final : public TcpStream {
   // Has the kernel find out if the other side has vanished. `is_read` unless its bytes must wait.
   void keep_alive(bool is_read);
   // For one that is not being read. Linux gives a closed socket up after five minutes of a shut
-  // window, so this has the kernel move its bytes over to ours.
-  void rescue_if_closed();
+  // window, so this has the kernel move its bytes over to ours: all if it is seen to have closed,
+  // and a few now and then if it cannot be seen.
+  void rescue_if_closed(Instant at);
   void queue(ByteView bytes);
   // Writes as much of a stream as there is room for.
   void drain(absl::FunctionRef<ByteView()> peek, absl::FunctionRef<void(size_t)> consume);
@@ -57,6 +58,9 @@ class ProgramSocket final : public TcpStream {
   bool closing_ = false;
   std::chrono::seconds quiet_ = kQuietBeforeProbes;
   Instant next_rescue_{};
+  // If backlog() is still the same by then, a little more is let in.
+  Instant next_sip_ = kNever;
+  size_t backlog_ = 0;
   Instant last_count_{};
   Instant next_count_ = kNever;
 };

@@ -19,7 +19,7 @@ void ServedSocket::await(ProgramSocket& connection, const Wants& wants) {
   if (reads) {
     await(connection, asio::socket_base::wait_read, awaiting_input_);
   } else {
-    connection.rescue_if_closed();
+    connection.rescue_if_closed(now());
     wake_by(now() + kLookInterval);
   }
   if (!connection.broken() && (wants.room || connection.has_queue())) {

@@ -71,8 +71,8 @@ bool send_fin(int socket);
 // From now on, closing it is no reset.
 void close_cleanly(int socket);
 size_t waiting_bytes(int socket);
-// Lets as many wait as the system allows any socket, and tells the peer. Some must wait already.
-void widen_window(int socket);
+// Lets so many wait, or as many as the system allows, and tells the peer. Some must wait already.
+void widen_window(int socket, int bytes = INT32_MAX);
 // What the peer has not acknowledged, in bytes and FINs. It is known to be `at_most`, which is the
 // answer if the system can only say that there is some.
 size_t unacknowledged(int socket, size_t at_most);

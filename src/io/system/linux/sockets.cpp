@@ -75,8 +75,8 @@ void keep_alive(int socket, std::chrono::seconds silence) {
 
 // The buffer grows to hold the low-water mark, up to a far higher limit than SO_RCVBUF's, and stays
 // so. Only a read announces the room.
-void widen_window(int socket) {
-  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, INT32_MAX);
+void widen_window(int socket, int bytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, bytes);
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
   char byte = 0;
   recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT);

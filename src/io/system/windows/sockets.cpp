@@ -82,7 +82,7 @@ void prepare_stream(int socket) {
 void keep_alive(int socket, std::chrono::seconds silence) { set_keep_alive(socket, silence, 12s); }
 
 // Without insight() nobody knows when to.
-void widen_window(int /*socket*/) {}
+void widen_window(int /*socket*/, int /*bytes*/) {}
 
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {
   std::vector<WSABUF> pieces;
