@@ -116,6 +116,19 @@ TEST_F(AbsenceTest, AbsentUsersHoldNoPlaceAndKeepTheirStreams) {
   EXPECT_EQ(resets(), 0);
 }
 
+TEST_F(AbsenceTest, AnIdleUserSoonLeavesItsPlaceToANewOne) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  connect();
+  client->close(id, Ending::kReset);
+  exchange();
+  far.detach();
+  wait(10s);
+  ASSERT_EQ(context.stats.streams + session->tunnel()->flow_count(), 0);
+  KNOWN_BUG(2003, { EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt); });
+}
+
 TEST_F(AbsenceTest, AUserWhoHasGoneLeavesTheMemoryToOneWhoIsThere) {
   config::Fleet fleet = small_fleet();
   fleet.relays[0].max_megabytes = 4;
