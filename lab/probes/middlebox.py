@@ -13,6 +13,7 @@ import socket
 import sys
 import time
 from contextlib import suppress
+from ipaddress import ip_address
 
 from lab.network import UPLINK
 from lab.pcap import ACK, SYN, FlowKey, Segment, parse_segment
@@ -22,6 +23,7 @@ from lab.probes.puppet import Puppet, Unsuitable
 
 _ETH_P_ALL = 3
 _SO_RCVBUFFORCE = 33
+_ADDRESSES_END = 54
 _LONGEST_PROBE_SECONDS = 12
 
 
@@ -36,6 +38,7 @@ class Middlebox:
     def __init__(self, interface: str, client: str, probes: list[str]) -> None:
         self._inside, self._outside = _open(interface), _open(UPLINK)
         self._client, self._probes = client, probes
+        self._address = ip_address(client).packed
         self._flows: dict[FlowKey, Puppet] = {}
         self._tasks = asyncio.TaskGroup()
 
@@ -43,16 +46,25 @@ class Middlebox:
         enough = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, enough.set)
         async with self._tasks:
-            for port in (self._inside, self._outside):
-                asyncio.get_running_loop().add_reader(port, self._carry, port)
+            asyncio.get_running_loop().add_reader(self._inside, self._carry, self._inside)
+            asyncio.get_running_loop().add_reader(self._outside, self._catch_up)
             print("{}", flush=True)
             await enough.wait()
             self._probes = []
 
+    def _catch_up(self) -> None:
+        """No probe may time out while its server's answer waits here."""
+        with suppress(BlockingIOError):
+            while True:
+                self._carry(self._outside)
+
     def _carry(self, port: socket.socket) -> None:
         frame, (_, _, kind, *_) = port.recvfrom(2048)
+        # The uplink has every client's frames, and to parse them all takes too long.
+        if kind == socket.PACKET_OUTGOING or self._address not in frame[:_ADDRESSES_END]:
+            return
         segment = parse_segment(time.time_ns(), frame)
-        if kind == socket.PACKET_OUTGOING or not segment or segment.flow.client_ip != self._client:
+        if not segment or segment.flow.client_ip != self._client:
             return
         flow = self._flows.get(segment.flow)
         if port is self._outside:
