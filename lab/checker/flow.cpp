@@ -202,9 +202,13 @@ void Flow::client_hears(const Packet& packet, std::optional<Time> left_decoy) {
   }
   check_silence(packet.time);
   check_unanswered(packet.time);
-  // A packet that another tap has sent on to the gate has lost its frame, and so its mark.
+  // A packet that another tap has sent on to the gate has lost its frame, and so its mark. Only
+  // data can show that a flow has come onto that detour, since a bare ACK may be a relay's.
   Packet judged = packet;
-  judged.marked |= from_decoy && !packet.has(kSyn);
+  if (from_decoy && !packet.has(kSyn)) {
+    may_be_on_detour_ = !packet.marked && (may_be_on_detour_ || !packet.payload.empty());
+    judged.marked |= may_be_on_detour_;
+  }
   check_packet(judged, start);
   if (packet.has(kFin | kRst)) {
     note(packet.has(kRst) ? "server_rst" : "server_fin", packet.time);

@@ -99,6 +99,7 @@ class Flow {
   int64_t server_sent_ = 0;
   int64_t server_acknowledged_ = 0;
   std::optional<int64_t> handoff_;
+  bool may_be_on_detour_ = true;
   ServerHeaders headers_;
   Answers answers_;
   // From a cause's leaving the censor to its answer's reaching it.

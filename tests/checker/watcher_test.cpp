@@ -146,10 +146,10 @@ TEST_F(WatcherTest, AnIpIdThatJumps) {
 }
 
 struct SwappedPackets : WatcherTest {
-  void hear_unmarked(bool left_decoy) {
+  void hear_unmarked(bool left_decoy, std::string_view payload = "x") {
     for (const uint16_t id : {7, 9, 8}) {
       now_ += kSecond / 500;
-      Packet packet = down(id - 1, "x");
+      Packet packet = down(6 + ((id - 7) * payload.size()), payload);
       packet.ip_id = id;
       if (left_decoy) {
         watcher_.handle(Place::kLeavingDecoy, packet);
@@ -164,8 +164,22 @@ TEST_F(SwappedPackets, AreNoFaultIfTheyAreTheDecoysAfterADetour) {
   EXPECT_THAT(events(), IsEmpty());
 }
 
+TEST_F(SwappedPackets, NorIfTheyAreItsBareAcksBehindSuchData) {
+  Packet data = down(1, "hello");
+  data.ip_id = 6;
+  watcher_.handle(Place::kLeavingDecoy, data);
+  watcher_.handle(Place::kReachingCensor, data);
+  hear_unmarked(true, "");
+  EXPECT_THAT(events(), IsEmpty());
+}
+
 TEST_F(SwappedPackets, AreOneIfTheyAreARelays) {
   hear_unmarked(false);
+  EXPECT_THAT(events(), testing::Contains("header_break"));
+}
+
+TEST_F(SwappedPackets, SoTheyAreIfTheyAreARelaysBareAcksThatEqualTheDecoys) {
+  hear_unmarked(true, "");
   EXPECT_THAT(events(), testing::Contains("header_break"));
 }
 
