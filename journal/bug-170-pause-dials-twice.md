@@ -15,4 +15,4 @@ whichever came first: the relay that paused may wake and be the one that is refu
 **What cannot be fixed.** A destination that serves its first connection, and leaves its listener open, lets its kernel complete the second too. Both relays then confirm, and nothing tells
 the client which is served. Only waiting out every pause before a second dial would avoid that, and a pause may last 3 s where a new stream has 2 s.
 
-**Tests.** `SecondDial.*`.
+**Tests.** `SecondDial.*` and `AcknowledgedDial.*`.

@@ -31,4 +31,4 @@ The 5 s in every 30 are gone.
 **Its cost.** A banned, idle relay beside a sound one stays unused until that one refuses new users, or a decoy answers. While no sound relay has room, a dead one draws new users, who get SOCKS 3 after 10 to 15 s.
 An association that such a user opens is granted, and ends after 40 s of silence.
 
-**Tests.** `SessionTest.AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut`, which replaces two that wanted the 5 s in 30, `UplinkTest.ACallCanShowThatItIsOnlyABan`, `.WhoeverComesAllTheSame*` and `BannedSessionTest.*`.
+**Tests.** `IdleBan.AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut`, which replaces two that wanted the 5 s in 30, `UplinkTest.ACallCanShowThatItIsOnlyABan`, `.WhoeverComesAllTheSame*` and `BannedSessionTest.*`.

@@ -68,7 +68,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 | E2 | A lost stream, an unanswered flow, an odd window and a lost ordinary packet | Bugs 1365, 1430, 1426 and 1427. [promises.md](../docs/promises.md#measured) has all three seeds |
 | E3 | A gap, and two packets of a deposed relay | The gap is likely bug 1427. The packets are bug 1429, which did not repeat |
 | E4 | Odd packets under drifting clocks | Bug 1423 |
-| E5 | Late handoffs after an outage, and other oddities of a tester's record | Bugs 1433 and, by reading, 407. **A wait of 66 s and ten failed runs of `relay swap` are still not traced** |
+| E5 | Late handoffs after an outage, and other oddities of a tester's record | Bugs 1433 and, by reading, 407. The wait of 66 s fits bug 1523, and the ten failed runs of `relay swap` bug 1155. Neither is proved |
 | E6 | A lost tap's group got few pages | Bug 1432 |
 | E7 | Profiles keep newer fields in notes | Stays for versions 5 and 6: ids and opt-outs are hashes of that layout |
 | E8 | `REFRACT_PUBLIC_ADDRESSES`, and an allowance for surveys of 0.3.0 | The first stays, as 0.5.0's guide offers it. Of the second, only what reads a stored folder of 0.3.0 is left |
@@ -79,7 +79,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 |---|---|---|
 | M1 | Do streams outlive a failed tap? | They now do, for 15 minutes (bug 920) |
 | M2 | The README admitted only long waits under P2 | It admits lost streams too |
-| M3 | Does `./run test` install all that it needs? | No: see D1 |
+| M3 | Does `./run test` install all that it needs? | It now does: see D1 |
 | M4 | The browser's profile kept a history | It now lies in memory |
 | M5 | Is a user refused only if no chat fits? | Also at a relay's other limits, as overload.md now says |
 | M6 | The client ignored `streams_per_tunnel` | The relay now tells it |
@@ -111,4 +111,5 @@ A strict mark fails CI whenever its bug does not show. These stay as they are, s
 | 152 | It depends on the visits that are drawn. It showed in two runs of two, too few to rely on |
 | 540 | Only some of the simulator's runs meet it |
 | 825 | It takes a size within 2 KB of the kernel's window: 3 of 48 did |
-| 1024 | The shortfall depends on the visits that are drawn |
+| 13, 1422, 1428, 1763 | Any change of timing moves a seed off its fault |
+| 1881 | The kernel's own tuning often makes the room |

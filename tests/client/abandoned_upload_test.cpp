@@ -72,6 +72,16 @@ class AbandonedUploads : public ClientTest {
     world_.run(outage + 30s);
   }
 
+  void fail_an_order_beside_an_upload(StreamId order, StreamId upload) {
+    world_.pause_relay(10s);
+    client_.write(order, as_bytes("order"), world_.now());
+    uploads_[order].first.waits = true;
+    client_.write(upload, as_bytes("upload"), world_.now());
+    close(upload);
+    ASSERT_TRUE(world_.run(5s, [&] { return !uploads_.contains(order); }));
+    world_.run(1min);
+  }
+
   std::shared_ptr<tunnel::Tunnel> relay_;
   std::optional<Ending> ending_;
   std::map<StreamId, std::pair<FinishedConnection, tunnel::StreamEnd>> uploads_;
@@ -213,26 +223,18 @@ TEST_F(AbandonedUploads, NorIfAnotherProgramsUploadKeepsItsTunnel) {
   const StreamId id = open();
   const StreamId left = open();
   client_.consume(id, 0);
-  world_.pause_relay(10s);
-  client_.write(id, as_bytes("order"), world_.now());
-  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
-  client_.write(left, as_bytes("upload"), world_.now());
-  close(left);
-  ASSERT_TRUE(world_.run(5s, [&] { return !uploads_.contains(id); }));
-  world_.run(1min);
+  uploads_[id].first.is_backed_up = true;
+  fail_an_order_beside_an_upload(id, left);
   EXPECT_EQ(delivered_, "upload");
 }
 
-TEST_F(AbandonedUploads, NothingIsWithdrawnOfAProgramThatHasOnlyWritten) {
+TEST_F(AbandonedUploads, NorIfItsProgramHasHalfClosedAndReadNothing) {
   const StreamId id = open();
-  world_.pause_relay(10s);
-  client_.write(id, as_bytes("line"), world_.now());
-  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
-  world_.run(2min);
-  EXPECT_EQ(delivered_, "line");
+  fail_an_order_beside_an_upload(id, open());
+  KNOWN_BUG(1780, { EXPECT_EQ(delivered_, "upload"); });
 }
 
-TEST_F(AbandonedUploads, NorOfAForwarderThatHasHalfClosed) {
+TEST_F(AbandonedUploads, NothingIsWithdrawnOfAForwarderThatHasHalfClosed) {
   const StreamId id = open();
   client_.consume(id, 0);
   world_.pause_relay(10s);
@@ -248,6 +250,7 @@ TEST_F(AbandonedUploads, AFirstRequestEitherArrivesOrFails) {
   client_.write(id, as_bytes("order"), world_.now());
   uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
   world_.run(2min);
+  ASSERT_EQ(delivered_, "order") << "nothing is withdrawn of a program that has only written";
   const bool was_reset = !uploads_.contains(id);
   KNOWN_BUG(1780, { EXPECT_EQ(delivered_, was_reset ? "" : "order"); });
 }

@@ -372,8 +372,7 @@ TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
   EXPECT_GT(world_.sites[kFiles].flows, visits);
 }
 
-// The first relay leaves as it dials, before it has acknowledged the stream. Its answer, and then
-// any other relay's, are as given.
+// The first relay leaves as it dials. Its answer, and then any other relay's, are as given.
 class SecondDial : public ClientTest {
  protected:
   using Answer = std::optional<Ending>;
@@ -391,7 +390,9 @@ class SecondDial : public ClientTest {
       }
       const bool is_first = ++dials_ == 1;
       const Answer answer = is_first ? first : later;
-      if (is_first) {
+      if (is_first && acknowledges_) {
+        world_.agenda.at(world_.now(), leave);
+      } else if (is_first) {
         leave();
       }
       world_.agenda.at(world_.now() + (is_first ? 0s : later_takes), [=] {
@@ -400,11 +401,14 @@ class SecondDial : public ClientTest {
     };
     const StreamId id = client_.open({"blocked.example", 20}, world_.now());
     EXPECT_TRUE(world_.run(8s, [&] { return programs_[id].ready || programs_[id].ending; }));
-    EXPECT_EQ(dials_, 2);
+    EXPECT_EQ(dials_, expected_dials_);
     return id;
   }
 
   const std::function<void()> pause_ = [this] { world_.pause_relay(2s); };
+  // Whether it acknowledges the stream before it leaves.
+  bool acknowledges_ = false;
+  size_t expected_dials_ = 2;
   size_t dials_ = 0;
   size_t resets_ = 0;
 };
@@ -462,6 +466,31 @@ TEST_F(SecondDial, IfBothAreRefusedSoIsTheProgram) {
 }
 
 TEST_F(SecondDial, ItsRefusalStandsOnceTheFirstRelayIsKnownToBeGone) {
+  const StreamId id = open_as([&] { world_.kill_relay(); }, kConnects, Ending::kUnknownHost);
+  EXPECT_EQ(programs_[id].ending, Ending::kUnknownHost);
+}
+
+struct AcknowledgedDial : SecondDial {
+  AcknowledgedDial() {
+    acknowledges_ = true;
+    expected_dials_ = 1;
+  }
+};
+
+TEST_F(AcknowledgedDial, APauseLosesNoStreamWhoseDestinationAcceptsOnce) {
+  EXPECT_TRUE(echoes(open_as(pause_, kConnects, Ending::kRefused), "once"));
+  world_.run(10s);
+  EXPECT_EQ(resets_, 0);
+  EXPECT_EQ(delivered_, "beforeonce");
+}
+
+TEST_F(AcknowledgedDial, ItsRefusalComesAfterAPause) {
+  EXPECT_EQ(programs_[open_as(pause_, Ending::kRefused, Ending::kRefused)].ending,
+            Ending::kRefused);
+}
+
+TEST_F(AcknowledgedDial, AnotherIsMadeOnceItsRelayIsKnownToBeGone) {
+  expected_dials_ = 2;
   const StreamId id = open_as([&] { world_.kill_relay(); }, kConnects, Ending::kUnknownHost);
   EXPECT_EQ(programs_[id].ending, Ending::kUnknownHost);
 }

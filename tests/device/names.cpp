@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "device/bench.hpp"
+#include "known_bug.hpp"
 #include "wire/error.hpp"
 
 namespace refract::device {
@@ -32,25 +33,37 @@ TEST(Names, GivesNoneThatIsNotStoredOrIsBeyondTheRange) {
   EXPECT_TRUE(names.assign("0"));
 }
 
-TEST(Names, APageCannotUseUpTheAddresses) {
-  constexpr uint32_t kLeft = 2 * Names::kMost;
-  Bench bench;
-  bench.names = Names(kEndOfNames - kLeft, [](uint32_t) { return true; });
-  const auto look_up = [&](const std::string& name) {
-    const Bytes query = query_for(name);
-    bench.device.handle_packet(
-        UdpPacket{{address_from(kOwn), 4000}, {address_from(kPeer), kDnsPort}, query}.encode(),
-        bench.now);
-    bench.written.clear();
-    return bench.names.address_of(name);
-  };
-  ASSERT_TRUE(look_up("page.example"));
-  for (uint32_t name = 0; name < kLeft; ++name) {
-    bench.now += 1ms;
-    look_up(std::to_string(name) + ".page.example");
+// Near the range's end, a page has been looking up a thousand invented names a second.
+struct GreedyPage : Bench {
+  GreedyPage() {
+    constexpr uint32_t kLeft = 2 * Names::kMost;
+    names = Names(kEndOfNames - kLeft, [](uint32_t) { return true; });
+    EXPECT_TRUE(gets_an_address("page.example"));
+    for (uint32_t name = 0; name < kLeft; ++name) {
+      now += 1ms;
+      gets_an_address(std::to_string(name) + ".page.example");
+    }
   }
+
+  bool gets_an_address(const std::string& name) {
+    const Bytes query = query_for(name);
+    device.handle_packet(
+        UdpPacket{{address_from(kOwn), 4000}, {address_from(kPeer), kDnsPort}, query}.encode(),
+        now);
+    written.clear();
+    return names.address_of(name).has_value();
+  }
+};
+
+TEST(Names, APageCannotUseUpTheAddresses) {
+  GreedyPage bench;
   bench.now += 1s;
-  EXPECT_TRUE(look_up("news.example"));
+  EXPECT_TRUE(bench.gets_an_address("news.example"));
+}
+
+TEST(Names, AnOpenPageStarvesNoOtherProgram) {
+  GreedyPage bench;
+  KNOWN_BUG(2180, { EXPECT_TRUE(bench.gets_an_address("news.example")); });
 }
 
 TEST(Names, ForgetsTheLongestUnused) {

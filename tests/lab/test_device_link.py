@@ -335,6 +335,14 @@ def test_the_devices_addresses_stay_off_the_link_after_down(
         assert leaves(wire, program, unused, 9) and leaves(wire, program, "198.19.0.1", 9)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2181: it is not retired")
+def test_a_query_for_the_devices_name_server_stays_off_the_link_after_down(
+        wire: socket.socket) -> None:
+    use_and_leave("true")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        assert not leaves(wire, program, "240.0.0.2", 53)
+
+
 @pytest.mark.parametrize("is_up_again", [False, True])
 def test_addresses_are_retired_after_an_upgrade(wire: socket.socket, is_up_again: bool) -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program, folder() as home:
@@ -358,11 +366,12 @@ def test_addresses_are_retired_though_their_count_was_deleted(wire: socket.socke
         assert not any(leaves(wire, program, address, 9) for address in given)
 
 
+@pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
 @pytest.mark.parametrize("interface", [b"", b"wan"])
 def test_a_bound_socket_reaches_no_made_up_address_after_down(
-        wire: socket.socket, interface: bytes) -> None:
+        wire: socket.socket, interface: bytes, event: str) -> None:
     kernel.need_ipsec_policies()
-    kept = use_and_leave("nft flush ruleset")[0]
+    kept = use_and_leave(event)[0]
     # Without a route, the kernel looks for it on the link.
     shell(f"ip neighbour add {kept} lladdr {ROUTER_MAC} dev wan")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
@@ -413,6 +422,7 @@ def test_a_neighbour_who_hits_a_given_address_is_answered_after_down(wire: socke
 def test_no_socket_connects_to_a_made_up_address_after_down_and_a_reload(
         wire: socket.socket, kind: int) -> None:
     kept = use_and_leave("nft flush ruleset")[0]
+    shell("echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet")
     with socket.socket(socket.AF_INET, kind) as program, pytest.raises(OSError, match="unreach"):
         program.settimeout(5)
         program.connect((kept, 9))

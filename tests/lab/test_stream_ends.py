@@ -328,12 +328,13 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
 
 @pytest.mark.xfail(fleet.CLIENT.name in ("under-wine", "under-qemu"), strict=False,
                    raises=LabError, reason="bug 1881: there the client sees no program's socket")
-@pytest.mark.parametrize("proxy_port", [DIRECT_PROXY, pytest.param(
-    HIDING_PROXY, marks=pytest.mark.xfail(strict=False, raises=LabError, reason="bug 1881"))])
-def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port):
+@pytest.mark.parametrize("proxy_port, megabytes", [(DIRECT_PROXY, 12), *(
+    pytest.param(*case, marks=pytest.mark.xfail(strict=False, raises=LabError, reason="bug 1881"))
+    for case in ((HIDING_PROXY, 12), (DIRECT_PROXY, 50)))])
+def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port, megabytes):
     """Linux would abort that after five minutes. Now and then its own tuning makes the room."""
     program, destination = connect(lab, proxy_port)
-    words, sent = random.Random(1703).randbytes(12_000_000), 0
+    words, sent = random.Random(1703).randbytes(megabytes * 1_000_000), 0
     orphan = ["ss", "-Htn", "state", "fin-wait-1",
               f"sport = {program.getsockname()[1]} and dport = {proxy_port}"]
     with program, suppress(TimeoutError):

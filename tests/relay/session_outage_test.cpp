@@ -85,7 +85,17 @@ TEST_F(SessionTest, APauseOfTheRelayIsNoDeadUplink) {
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }
 
-TEST_F(SessionTest, AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut) {
+// Whether a decoy had answered before.
+struct IdleBan : SessionTest, testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Both, IdleBan, testing::Bool());
+
+TEST_P(IdleBan, AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut) {
+  if (GetParam()) {
+    dial_in_vain();
+    probes().at(0)->become(Socket::State::kOpen, now);
+    go_on(1s);
+  }
   dial_in_vain();
   for (int second = 0; second < 60; ++second, go_on(1s)) {
     ASSERT_TRUE(takes_new_users());

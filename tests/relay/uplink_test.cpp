@@ -67,6 +67,7 @@ TEST_F(UplinkTest, ATrialThatFailsKeepsNoUserAway) {
   EXPECT_LT(context.settings->last_success().load(), asked);
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
   EXPECT_TRUE(takes_new_users());
+  EXPECT_EQ(misses(), 0);
   decoys_answer = true;
   context.settings->last_trial() = now;
   run_for(1s);
