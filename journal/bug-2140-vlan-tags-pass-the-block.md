@@ -1,6 +1,6 @@
 # Bug 2140: VLAN tags took packets past the block
 
-**Found by** a tester (a model), in the fix of [bug 1122](bug-1122-the-block-sees-only-the-ip-layer.md).
+**Found by** a tester (a model), in the fix of [bug 1122](bug-1122-the-block-sees-only-the-ip-layer.md). Another reported it as bug 2028.
 
 **How it showed.** In whole-device mode, root's packet socket sent IP onto the link behind two VLAN tags. The test then showed that one tag of type 0x88a8 or 0x9100 was enough.
 

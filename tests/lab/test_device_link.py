@@ -428,6 +428,43 @@ def test_no_socket_connects_to_a_made_up_address_after_down_and_a_reload(
         program.connect((kept, 9))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2023: the start is unknown")
+def test_no_known_address_is_silent_after_an_upgrades_down(wire: socket.socket) -> None:
+    first = "240.0.1.1"
+    with folder() as home:
+        shell(f"echo {0xf1000400} >{home}/addresses; nft add table inet refract_device; "
+              "rm -f /run/refract-device/$(stat -Lc %i /proc/self/ns/net).counts")
+        run(["env", f"REFRACT_STATE={home}", SCRIPT, "down"])
+    answers = exchange(wire, arp_request(ROUTER, USER), segment(first, flags=2))
+    assert any(each[30:34] == socket.inet_aton(first) for each in answers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2022: any port may answer")
+def test_a_syn_from_a_used_decoy_draws_no_reset(wire: socket.socket) -> None:
+    decoy, port = "198.19.0.1", 20002
+    block()
+    exchange(wire, arp_request(ROUTER, USER))
+    shell(f"setpriv --reuid nobody nc -zw 1 {decoy} {port} || true")
+    reset = socket.inet_aton(decoy) + struct.pack("!HH", 9, port)
+    assert not any(each[30:38] == reset for each in exchange(wire, segment(decoy, flags=2)))
+
+
+@pytest.mark.parametrize("interface", [b"", pytest.param(b"wan", marks=pytest.mark.xfail(
+    strict=True, raises=PermissionError, reason="bug 2021: the filter refuses it"))])
+def test_a_query_that_is_bound_to_a_link_reaches_the_device(
+        wire: socket.socket, interface: bytes) -> None:
+    block()
+    with attached() as tun, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service:
+        service.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, interface)
+
+        def arrives() -> bool:
+            service.sendto(SECRET, (ROUTER, 53))
+            return bool(select.select([tun], [], [], 0)[0]) and SECRET in tun.read(9000)
+
+        # The kernel starts the device's queue a moment after it is attached.
+        wait_until(arrives, "the query")
+
+
 def test_the_client_uses_the_links_address_though_that_is_deprecated(wire: socket.socket) -> None:
     block()
     shell(f"ip address change {USER6}/64 dev wan nodad preferred_lft 0")
