@@ -21,3 +21,5 @@ would use the site after it has said no, and 0.3.0 clients would go on browsing 
 `OptOutTest.SoDoesOneThatHadNoFlowAtTheTime`.
 
 **Looked at again after 0.5.0.** The argument holds: a client still has no input but its user and flows to the decoys that it holds. A second way to fetch a bundle would be a connection that only users make.
+
+**Tried since.** A client that stops for good once it finds no station ends the visits. It also fails `ClientTest.WithNoStationItIsAPlainVisitor` and `ClientTest.OnceAFullStationLetsItInItUsesEveryDecoy`: a full station would lock its new users out.

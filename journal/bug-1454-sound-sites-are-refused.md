@@ -10,3 +10,14 @@ The server is then limited by its data, and CUBIC, Reno and others that keep as 
 **Why it stays open.** No rule on the handshake can tell, and to list such a site anyway could expose its users. The check would have to finish the handshake over its hand-made TCP, and ask for a large page. That was not tried.
 
 **Test.** `test_a_site_whose_handshake_fills_no_two_windows_passes`, which is expected to fail.
+
+**Tried since,** for the large first window. The check offered room for one segment, let the server's timer run out, and acknowledged each flight until one had eight segments. It reported the loss in that one.
+
+| Server | `initcwnd` 10 | 32 and 100 |
+|---|---|---|
+| CUBIC | Flights of 2, 4, 7, 7, 9: refused | 2, 4, 8: named |
+| Reno | 2, 4, 5, 6, 7, 8: refused | 2, 4, 8: refused |
+| BBR | Its window comes back whole: refused | The same |
+
+So as a second trial it would admit CUBIC with a large window. It was not kept: it never sees the initial window, and both sites were then listed with one of 10 ([bug 2160](bug-2160-a-larger-initial-window-is-learned-as-ten.md)).
+A window over the handshake's length cannot be counted in any handshake. One below that, such as 32, could be taken from the first trial, which is the way on. Nothing here helps a short handshake.

@@ -16,3 +16,16 @@ In captures, 147 timed flights all had 20 segments at 99 or 100%. Nor did small 
 **Next.** Read `ss -ti` at the server during a check that fails, and compare its `pacing_rate` with the gaps in a capture.
 
 **Test.** None, since nothing is known to bring it about.
+
+## A second attempt
+
+It showed again in the first two checks of a fresh lab, for about 15 s, with little else on that lab's cores. The other 16 checks in that lab, with other queues, sysctls and route metrics, did not give that figure.
+Nor did over 200 more, some 80 of them the first in a fresh lab. Most of those logged every packet, which may hide a race.
+
+Linux's `tcp_bbr.c` rules out a real pace of 163%, by reading; the copy that was read is older than 7.3.
+
+- The first pace is 2.858 windows in the handshake's own round trip. A locked round trip of 2 or 900 ms on the route changed nothing.
+- Only a higher rate of delivery raises it. Ten segments that are acknowledged after 1.5 round trips give 67%.
+- CUBIC with a pace would give 131%, and the check takes nothing in this figure from a profile.
+
+So the check probably miscounts a flight of an odd shape. A sound one measures 99.8%, and 18/11 of that is 163.4. A window that came as 2 and then 8 segments would be taken for one of 6, but gives 166%.

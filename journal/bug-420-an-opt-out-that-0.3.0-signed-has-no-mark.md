@@ -22,3 +22,5 @@ The site got 5 SYNs in each run of 8 s, also after a restart. Before the fix of 
 
 **Looked at again after 0.5.0.** The two bundles are still alike byte for byte, so the client cannot be mended. The station can: its first change signs a bundle with the mark.
 Only a user who never gets that one goes on, as in [bug 45](bug-045-opting-out.md).
+
+**Tried since.** The first option was built. It ends the visits, and fails 12 other cases of `Relisting`, each of which needs a site to be kept.

@@ -254,7 +254,8 @@ struct Opening {
   // The site sent the window no sooner.
   Instant asked;
   Caller::Flight window;
-  // Of a HelloRetryRequest. Each has widened the window.
+  // Of a HelloRetryRequest. Each has widened BBR's window, but not CUBIC's, which they hardly
+  // filled.
   int earlier_segments = 0;
 };
 
@@ -341,7 +342,7 @@ Sending try_once(const Site& site, Duration hold) {
   }
   const auto difference = reaction.difference();
   if (!difference) {
-    return named(tcp::Control::kCubic, 0);
+    return named(tcp::Control::kCubic, reaction.window);
   }
   if (!reaction.is_paced()) {
     return {Sending::Kind::kOther, *difference};
@@ -358,13 +359,12 @@ Sending try_once(const Site& site, Duration hold) {
 }  // namespace
 
 void Sending::apply_to(tcp::Habits& habits) const {
-  if (control != tcp::Control::kCubic) {
-    habits.control = control;
-    habits.initial_window = initial_window;
-  } else if (habits.control != control) {
+  if (control == tcp::Control::kCubic && habits.control != control) {
     throw Error("its visits were paced as by BBR, though {}; the cause may be a slow way from here",
                 text);
   }
+  habits.control = control;
+  habits.initial_window = initial_window;
 }
 
 Sending try_loss(const Site& site) {
@@ -373,9 +373,10 @@ Sending try_loss(const Site& site) {
   for (int tries = 1; tries <= kTries; ++tries) {
     try {
       Sending sending = try_once(site, tries * kHoldStep);
-      const int needed = sending.kind == Sending::Kind::kOther     ? kAlike
-                         : sending.control == tcp::Control::kCubic ? 1
-                                                                   : 2;
+      // A stall can add a loss probe to the window.
+      const bool is_stock = sending.control == tcp::Control::kCubic &&
+                            sending.initial_window == tcp::Habits().initial_window;
+      const int needed = sending.kind == Sending::Kind::kOther ? kAlike : is_stock ? 1 : 2;
       if (++seen[{sending.text, sending.initial_window}] == needed) {
         return sending;
       }

@@ -182,6 +182,24 @@ def test_a_site_that_turns_to_bbr_is_learned_again(operator):
     assert "its profile is for BBR, and it sends as CUBIC does" in said
 
 
+@pytest.mark.parametrize("window, curve", [(16, "auto"), (16, "secp521r1"), (10, "secp521r1")])
+def test_a_probe_learns_a_servers_initial_window(operator, tmp_path, window, curve):
+    """For the second curve, the server asks for another hello."""
+    site, name = operator.lab.plan.sites[0], operator.names[0]
+    profile = shutil.copy(operator.folder / operator.listed()[name]["profile"], tmp_path / "new")
+    stock = (operator.lab.dir / "sites/docs/nginx.conf").read_text()
+    operator.load(stock.replace("http {", f"http {{ ssl_ecdh_curve {curve};"))
+    try:
+        with congestion_control(operator.lab, "cubic", "initcwnd", window):
+            operator.ctl("profile", "probe", profile, "--address", site.ipv4, "--seconds", 1)
+        hellos = operator.lab.output("operator", ["curl", "-svo", os.devnull, "--stderr", "-",
+                                                  f"https://{name}/"]).count("Client hello")
+    finally:
+        operator.load(stock)
+    learned = int.from_bytes(zlib.decompress(profile.read_bytes()[21:])[1:3], "big")
+    assert (learned, hellos) == (window, 1 if curve == "auto" else 2)
+
+
 def test_an_address_is_tried_when_it_is_listed_by_hand(operator):
     site, name = operator.lab.plan.sites[0], operator.names[0]
     add = ("decoy", "add", name, "--profile", operator.listed()[name]["profile"], "--address")
