@@ -14,3 +14,5 @@ A false denial and a true one give the survey the same answers, and the old addr
 So any rule that keeps the address in the first case exposes users in the second, and safety comes first. The next survey with a true answer lists it again.
 
 **Tests.** `test_a_site_that_sets_no_cookies_for_robots_stays_listed`, and the expected failure `test_a_false_denial_of_a_sites_ipv6_address_takes_none_away`.
+
+**Tried since.** A survey that treats a denial of IPv6 as a failed lookup passes that test. It was not kept, since it would list an address that the site has really given up for ever.
