@@ -7,5 +7,6 @@
 **Cause.** 0.5.0 did not note where its count began, so the fix of bug 1930 retires every address from the range's start.
 
 **Not fixed.** No fix was tried. Any later start could let a kept address onto the link. The changelog advises a restart.
+The fix of bug 2022 does not reach it, since no filter stays after `down`. Nor would the rules tried for bug 2181, since a kept address is used at any port.
 
 **Test,** expected to fail: `test_no_known_address_is_silent_after_an_upgrades_down`.

@@ -6,6 +6,17 @@
 
 **Cause.** `down` retires that address only if `/etc/resolv.conf` names it.
 
-**Not fixed.** No fix was tried. Bug 1327's entry counted this as a cost: if the address were always retired, a neighbour could tell the same with one packet from it.
+**Not fixed.** A developer (a model) tried three routing rules after `down`, on the test's link. A neighbour sent from port 53 of 240.0.0.2.
+
+| Unreachable | The query leaves | A closed port answers | A service answers | It does so from a second port |
+|---|---|---|---|---|
+| Nothing, as now | yes | yes | yes | yes |
+| 240.0.0.2 | no | no | no | no |
+| Its UDP port 53 | no | yes | no | no |
+| That, from an unbound socket's ephemeral port | no | yes | yes | no |
+
+Each stops the query, and brings back a form of bug 1327: one packet from a known address shows that the client has run.
+No rule on addresses and ports can do better, since the query and the answer from a second port are the same call on the same kind of socket, as in [bug 1840](bug-1840-a-scan-finds-the-retired-addresses.md).
+The last rule would expose every machine with such a service. The leak takes a program that was given the address by hand, or by an `/etc/resolv.conf` that was changed back before `down`.
 
 **Test,** expected to fail: `test_a_query_for_the_devices_name_server_stays_off_the_link_after_down`.

@@ -5,12 +5,13 @@ import select
 import shutil
 import socket
 import struct
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Iterator
 
 import pytest
-from test_device_block import SECRET, block, shell
+from test_device_block import SECRET, SITE4, SITE6, block, shell
 
 from lab import kernel
 from lab.device import OWN, OWN6, SCRIPT, attached, folder
@@ -21,6 +22,7 @@ ROUTER6, USER6 = "2001:db8:200::1", "2001:db8:200::2"
 ROUTER_MAC, USER_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 SUSPECTS = ("240.0.0.0", OWN, "240.0.0.2", "240.0.0.3", "245.2.3.4")
 EVERY_PROTOCOL = 3
+FIN, SYN, ACK = 1, 2, 16
 
 
 def connect_cable(user_namespace: str) -> socket.socket:
@@ -439,7 +441,6 @@ def test_no_known_address_is_silent_after_an_upgrades_down(wire: socket.socket) 
     assert any(each[30:34] == socket.inet_aton(first) for each in answers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2022: any port may answer")
 def test_a_syn_from_a_used_decoy_draws_no_reset(wire: socket.socket) -> None:
     decoy, port = "198.19.0.1", 20002
     block()
@@ -447,6 +448,43 @@ def test_a_syn_from_a_used_decoy_draws_no_reset(wire: socket.socket) -> None:
     shell(f"setpriv --reuid nobody nc -zw 1 {decoy} {port} || true")
     reset = socket.inet_aton(decoy) + struct.pack("!HH", 9, port)
     assert not any(each[30:38] == reset for each in exchange(wire, segment(decoy, flags=2)))
+
+
+def end_a_flow(wire: socket.socket, decoy: str, port: int) -> None:
+    exchange(wire, arp_request(ROUTER, USER), solicitation(ROUTER6, USER6))
+    shell(f"setpriv --reuid nobody nc -zw 1 -p {port} {decoy} 443 || true")
+    exchange(wire)
+
+
+def draws_a_reset(wire: socket.socket, decoy: str, port: int, flags: int) -> bool:
+    family, user = (socket.AF_INET6, USER6) if ":" in decoy else (socket.AF_INET, USER)
+    source, target = (socket.inet_pton(family, each) for each in (decoy, user))
+    body = struct.pack("!HHIIBBH", 443, port, 1, 1, 0x50, flags, 999)
+    body += checksum(source + target + bytes.fromhex("0006 0014") + body) + bytes(2)
+    probe = packet(decoy, socket.IPPROTO_TCP, body) if family == socket.AF_INET else \
+        frame("86dd 60000000 0014 06 40", source, target, body)
+    return any(source + struct.pack("!HH", port, 443) in each for each in exchange(wire, probe))
+
+
+@pytest.mark.parametrize("decoy", [SITE4, SITE6])
+def test_only_a_late_segment_of_the_clients_own_flow_draws_a_reset(
+        wire: socket.socket, decoy: str) -> None:
+    used, unused = 20000, 20001
+    block()
+    end_a_flow(wire, decoy, used)
+    answered = [(port, flags) for port in (used, unused) for flags in (0, SYN, FIN, ACK, FIN | ACK)
+                if draws_a_reset(wire, decoy, port, flags)]
+    assert answered == [(used, ACK), (used, FIN | ACK)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2150: it is kept for 15 minutes")
+def test_a_flow_that_was_reset_is_forgotten_as_by_a_firewall(wire: socket.socket) -> None:
+    block()
+    end_a_flow(wire, SITE4, 20000)
+    draws_a_reset(wire, SITE4, 20000, ACK)
+    # Linux's connection tracking forgets a flow 10 s after its reset.
+    time.sleep(11)
+    assert not draws_a_reset(wire, SITE4, 20000, ACK)
 
 
 @pytest.mark.parametrize("interface", [b"", pytest.param(b"wan", marks=pytest.mark.xfail(
