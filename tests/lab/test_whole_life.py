@@ -110,9 +110,18 @@ def test_a_browser_uses_only_the_proxy_and_leaves_no_history(
 
     with local_service:
         assert not select.select([local_service], [], [], 0)[0]
+    decoy = lab.plan.decoys[0].ipv4
+    with lab.inside(lab.plan.decoys[0]):
+        sink = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    with sink:
+        # A closed port would add its error to the capture.
+        sink.bind((decoy, 7))
+        lab.output(host, ["bash", "-c", f"printf planted >/dev/udp/{decoy}/7"])
+        lab.run(host, ["nc", "-zw", PATIENCE, decoy, 443], check=True)
     finish(wire)
     assert packets(wire, flows_to_decoys(lab))
-    assert packets(wire, f"not {flows_to_decoys(lab)}") == ""
+    strays = packets(wire, f"not {flows_to_decoys(lab)}").splitlines()
+    assert [line.partition(" > ")[2] for line in strays] == [f"{decoy}.7: UDP, length 7"]
     assert any(address in log.read_text() for address in relay.addresses)
     assert host.ipv4 not in log.read_text()
     assert [path for place in (home, memory) for path in place.rglob("*")
