@@ -173,3 +173,23 @@ Flat out, the later tap carries about two points less of the wire's rate. Its se
 | Flat out, % of the wire | 67.6, 66.7, 69.2 | 66.2, 65.4, 66.2 |
 | Tags found, % | 100, 99.95, 100 | 100, 90.6, 100 |
 | Memory, MB | 3,482 | 3,568 |
+
+## Pages and the relay after 0.5.0
+
+`./run bench relay --only pages --taps 2 --rates 22` and `./run bench pages --visits 120 --beds mixed --only bulk crowd`, with seed 573018 and the plain relay. Three runs of each commit took turns, on a 32-core AMD EPYC VM. No page failed.
+
+**Uploads lost a third of their rate.** A page costs the shard and the taps about 5% more, but the VM also waited longer for its host in each of the later commit's runs. The crowd's slowest pages took about a fifth longer. The other ranges overlap.
+
+| | f41f8b92 | 58f56b36 |
+|---|---|---|
+| The VM's wait for its host, s | 3, 2, 5 | 21, 54, 10 |
+| **One shard**: pages carried a second | 21.7, 21.7, 21.7 | 21.8, 21.6, 21.6 |
+| Median, against direct | 1.79, 1.77, 1.75 | 1.79, 1.77, 1.76 |
+| Wire per useful byte | 1.90, 1.90, 1.87 | 1.91, 1.92, 1.89 |
+| Shard, ms a page | 37.4, 34.1, 36.8 | 38.1, 40.1, 37.2 |
+| Taps, ms a page | 41.3, 38.9, 40.2 | 43.1, 46.3, 42.4 |
+| **Crowd's page**: median, s | 2.81, 2.77, 2.93 | 2.83, 2.78, 2.83 |
+| p99, s | 9.02, 8.09, 8.52 | 10.8, 9.37, 10.6 |
+| **Download**, Mbit/s | 30.3, 29.7, 31.1 | 27.7, 28.9, 30.3 |
+| **Upload**, Mbit/s | 5.74, 5.70, 6.08 | 4.01, 3.88, 3.63 |
+| Client's memory, MB | 21.6, 21.7, 21.8 | 22.0, 21.6, 22.2 |
