@@ -93,14 +93,74 @@ TEST_F(UnheardGate, ASuccessorLeavesNoGapBehindAGateThatWasAway) {
   expect_no_gap(heir, 2600ms);
 }
 
-TEST_F(UnheardGate, NorDoesOneThatFirstHeardTheGateAfterTheHandoff) {
+config::Fleet fleet_without_gate() {
   config::Fleet fleet = small_fleet();
   std::erase_if(fleet.taps, [](const config::Tap& tap) { return tap.id == Conversation::kGate; });
-  Rig heir(fleet, 2);
+  return fleet;
+}
+
+TEST_F(UnheardGate, NorDoesOneThatFirstHeardTheGateAfterTheHandoff) {
+  Rig heir(fleet_without_gate(), 2);
   rig.wait(20ms);
   heir.wait(rig.now + 100ms - heir.now);
   heir.reload(small_fleet());
   expect_no_gap(heir, 500ms);
+}
+
+// The client has every byte. But no tap says so, the successor has started since the handoff, and
+// the gate's archive has moved on.
+struct DoubtedStart : VoiceTest {
+  DoubtedStart() {
+    rig.wait(20ms);
+    heir.wait(rig.now + 100ms - heir.now);
+    heir.reload(small_fleet());
+    inherit_after(3, heir, 500ms);
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
+  }
+
+  // What the gate is to pass in that time.
+  std::vector<tcp::Header> passed_within(Duration span) {
+    for (const Instant end = heir.now + span; heir.now < end; heir.wait(1ms)) {
+      for (const Rig::Sent& recall : heir.take(Kind::kRecall)) {
+        heir.send(Conversation::kGate, Kind::kRecalled,
+                  tcp::to_packet(tcp::parse_segment(recall.body).value()));
+      }
+    }
+    std::vector<tcp::Header> passed;
+    for (const Rig::Sent& sent : heir.take(Kind::kEmit)) {
+      if (sent.header.number == backplane::emit_number(talk.flow, 2)) {
+        passed.push_back(tcp::parse_segment(sent.body).value());
+      }
+    }
+    return passed;
+  }
+
+  Rig heir{fleet_without_gate(), 2};
+};
+
+TEST_F(DoubtedStart, TheFlowGoesOnOnceItsClientSpeaks) {
+  ASSERT_TRUE(passed_within(3s).empty());
+  const Bytes request = talk.client_packet(tcp::kAck, Bytes(1));
+  heir.send(Conversation::kUpTap, Kind::kDiverted, request);
+  const tcp::Header answer = passed_within(100ms).at(0);
+  EXPECT_FALSE(answer.has(tcp::kRst));
+  EXPECT_EQ(answer.ack, tcp::parse_segment(request).value().end());
+}
+
+TEST_F(DoubtedStart, AClientIsResetOnceTheSuccessorHasGivenUp) {
+  while (heir.peek(Kind::kRelease).empty() && heir.now < rig.now + 1h) {
+    ASSERT_TRUE(passed_within(1s).empty());
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
+  }
+  const Bytes again = talk.client_packet(tcp::kAck | tcp::kFin);
+  heir.send(Conversation::kUpTap, Kind::kStraggler, again);
+  const tcp::Header answer = passed_within(100ms).at(0);
+  EXPECT_EQ(answer.flags, tcp::kRst);
+  EXPECT_EQ(answer.seq, tcp::parse_segment(again).value().ack);
+}
+
+TEST_F(DoubtedStart, AClientThatOnlyWaitsHearsFromTheSuccessor) {
+  KNOWN_BUG(2100, { EXPECT_FALSE(passed_within(25s).empty()); });
 }
 
 TEST_F(VoiceTest, ASuccessorAsksAboutTheGatesLinkThoughItIsNotItsTurn) {

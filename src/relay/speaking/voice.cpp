@@ -205,9 +205,7 @@ Instant Voice::handle_timer(Instant now) {
     time_out(now);
   }
   if (timers_[kInquiry] <= now) {
-    inheritance()->handle_timer(
-        now, may_lack_start() ? static_cast<int64_t>(cold_.handoff_at) : INT64_MAX);
-    timers_[kInquiry] = inheritance()->next_timer();
+    inquire(now);
   }
   // Packets are built ahead of their time, and wait in the sink.
   const Instant horizon = now + Departures::kLongestLead;
@@ -223,6 +221,24 @@ Instant Voice::handle_timer(Instant now) {
   }
   settle();
   return wake_for(due_);
+}
+
+// A client that may lack the first bytes can be sent only those. If the gate no longer has them, it
+// must speak first: to resend them would abort the flow on a guess.
+void Voice::inquire(Instant now) {
+  const int64_t lost_from = may_lack_start() ? static_cast<int64_t>(cold_.handoff_at) : INT64_MAX;
+  if (std::cmp_less(lost_from, first_offset_) && !connection_.knows_client() && !has_ended()) {
+    ByteArray<1> first;
+    // There is one search at a time, and a waiting packet may need it.
+    const tcp::Recalled found =
+        connection_.has_waiting_packets() ? tcp::Recalled::kAwaited : recall(lost_from, first);
+    if (found != tcp::Recalled::kHeld) {
+      timers_[kInquiry] = found == tcp::Recalled::kAwaited ? now + 1ms : kNever;
+      return;
+    }
+  }
+  inheritance()->handle_timer(now, lost_from);
+  timers_[kInquiry] = inheritance()->next_timer();
 }
 
 // The connection works in the decoy's time and takes calls from the past, so a write needs no
@@ -500,6 +516,10 @@ bool Voice::would_show_gap(ByteView packet) {
     return false;
   }
   const tcp::Segment segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
+  if (segment.flags == tcp::kRst) {
+    // It only echoes the number that the client has acknowledged.
+    return false;
+  }
   const bool is_beyond = segment.seq > cold_.first_byte + static_cast<int64_t>(cold_.handoff_at);
   trouble_->start_is_in_doubt =
       is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link || gate_->is_away;

@@ -163,6 +163,7 @@ class Voice final : private tcp::Host {
   Trouble& trouble();
   // Null unless it is a successor.
   [[nodiscard]] Inheritance* inheritance() const;
+  void inquire(Instant now);
   [[nodiscard]] Instant next_departure() const;
   Instant wake_for(Instant departure);
   [[nodiscard]] bool is_stalled() const;
