@@ -194,17 +194,13 @@ class Composer {
     return {};
   }
 
-  Profile::SceneRef call_after(Profile::SceneRef last, size_t pool, size_t place) {
+  Profile::SceneRef call_after(Profile::SceneRef last, size_t pool) {
     Profile::SceneRef call{last.recording, last.scene + 1};
     if (is_bound(call)) {
       return call;
     }
     call = pick(pool);
-    const auto is_early = [&] {
-      return getenv("X1507") && call.scene > place &&
-             std::ranges::count(scene_at(Side::kClient, call).parts, Part::Kind::kStreamControl, &Part::kind) > 0;
-    };
-    for (int tries = 1; tries < kTries && (is_bound(call) || is_early()); ++tries) {
+    for (int tries = 1; tries < kTries && is_bound(call); ++tries) {
       call = pick(pool);
     }
     return call;
@@ -223,7 +219,7 @@ class Composer {
       found = deals(Side::kClient, i + 1) ? Profile::SceneRef{found.recording, found.scene + 1}
               : list.size() - i <= last.size()
                   ? last[list.size() - i - 1]
-                  : call_after(found, pool_of(outline, Side::kClient, i + 1), i + 1);
+                  : call_after(found, pool_of(outline, Side::kClient, i + 1));
       const Recording& donor = profile_.recordings[found.recording];
       // What such a call has to finish depends on how long ago the last one was made.
       const bool keeps_pause = redraws() && profile_.later_overlap && !streams(outline) &&

@@ -5,7 +5,6 @@
 namespace refract::io {
 
 PortPair::PortPair(Flags up, Instant now) : up_(up) {
-  patience_ = 3s;
   if (up[0] == up[1]) {
     up_.fill(true);
     due_.fill(now + patience_);
@@ -15,6 +14,7 @@ PortPair::PortPair(Flags up, Instant now) : up_(up) {
 PortPair::Flags PortPair::update(Flags carrier, bool pass_state, Instant now) {
   constexpr Duration kLongestPatience = 1h;
   if (carrier[0] && carrier[1]) {
+    patience_ = kNegotiation;
   }
   for (const size_t port : {0, 1}) {
     const size_t other = 1 - port;

@@ -155,10 +155,6 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (context_.port.clock_steps() != clock_steps_) {
     return Outcome::kUnknownDistance;
   }
-  static const bool x = getenv("X710B");
-  for (const uint16_t id : {route_.up_tap, route_.gate}) {
-    if (const Tap* tap = context_.port.find(id); x && tap && tap->round_trip > 80ms) return Outcome::kUnknownDistance;
-  }
   // Rule 1. A tap that has not stored the watch would take the flow for an ordinary one.
   if (notices.settled(now) && !notices.is_known_to_all()) {
     return Outcome::kTapSilent;

@@ -189,9 +189,7 @@ Inheritance* Voice::inheritance() const {
 }
 
 // At a drawn time, since real sockets do not learn of a route's return together.
-thread_local bool x_abort;
 void Voice::try_again_soon(Instant now) {
-  if (x_abort) { if (!has_ended()) { reach(Stage::kClosing); count(0, now); connection_.cancel_calls(); connection_.abort(now); } return; }
   constexpr Duration kSpread = 2s;
   if (!has_ended()) {
     connection_.resend_by(now + Duration(context_.random.below(kSpread.count())));

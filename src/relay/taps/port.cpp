@@ -289,8 +289,6 @@ void Port::read_clock(Tap& tap, TapClock::Ways ping, bool restarted, Instant now
   }
   const TapClock::Reading reading = tap.clock.add(ping, now);
   tap.round_trip = reading.round_trip;
-  static const bool x = getenv("X710");
-  clock_steps_ += x && !restarted && abs(reading.ahead - tap.clock_ahead) > TapClock::kMostDrifted;
   tap.clock_ahead = reading.ahead;
   clock_steps_ += reading.step != 0ns ? 1 : 0;
   // Every tap shows the same stop, each at its next pong.
