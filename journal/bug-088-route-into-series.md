@@ -23,3 +23,8 @@ Taps now share a secret, with which they [mark their resets](bug-1384-low-ttl-sy
 
 **Test.** `DeadFlowTest.AClientThatDoesNotHearTheGateIsResetByItsOwnTap`. On the real programs 25 of 25 flows were answered within 2.4 s.
 `Path.ASecondTapInSeriesPassesTheOwnersPackets`, which is expected to fail, shows that the flow still ends.
+
+## Why the flow cannot go on, without leases too
+
+Take a tap that has the owner's notice and is not the gate, and a bare ACK or a FIN that comes from the decoy's side. In one run the gate lies before it, and the packet is the owner's. In another the route has left the gate, and it is that of a decoy that missed its resets.
+Owners send Emits to the gate alone, so the tap has had the same messages in both, and the packet can be the same. To pass it breaks P1 in the second run. Only a new message for each packet, as above, tells them apart.

@@ -12,3 +12,9 @@
 No frame crosses in the last two cases, so routers that speak a routing protocol across the link put no route on it.
 
 **Test.** `PortPair.ItDoesSoWithinSeconds` is expected to fail.
+
+## An attempt at the last case
+
+In the commit "Try leads for bugs 540, 710, 1383 and 1507", a port first gets 3 s. That doubles at each miss, and the daemon keeps what it has learned.
+A dead port then takes the other down within 5 s. But three tests of `PortPair` fail: a sound port that needs 14 s has its partner taken down at the start, and slow ports go down twice for one loss of carrier.
+That harms sound links for the sake of dead ones, so it was undone. The other three cases were not tried.

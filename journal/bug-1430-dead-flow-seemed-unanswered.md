@@ -10,3 +10,6 @@
 [Bug 1761](bug-1761-no-reset-behind-a-long-flight.md) was found by looking for it, and fits: a wipe ends a flow before its client has tried again.
 
 **Test.** The seed stays in `test_a_seed_does_not_fail_as_it_once_did`. Bug 1761 has its own.
+
+**Not bug 1921.** That one holds back resets that go through a living gate. A relay gives up the flows of a gate that was wiped, so they are answered by another path.
+The only test that fits the lab's flow is bug 1761's, `OldSocket.AClientIsResetThatTriesAgainFromTheStartOfALongFlight`. Without the capture, that the two are one cannot be shown.

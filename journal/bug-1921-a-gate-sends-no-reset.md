@@ -1,10 +1,15 @@
-# Bug 1921: successors' resets did not reach a client (open)
+# Bug 1921: a successor held back its own resets (fixed)
 
-**Found by** the promise check, as five `died_without_cause` in `overlapping` 736402, shortly after f3b25a7a.
+**Found by** the promise check, as five `died_without_cause` in `overlapping` 736402, shortly after f3b25a7a. A second run of that seed had two, which a developer (a model) traced.
 
-**How it showed.** The flows joined one client to one decoy. Their routes moved twice, one tap was then cut off for 9 s, and their owner was wiped meanwhile.
-In the three that were read, the successor sent the gate a reset at once, and another for the client's next try, after the cut had ended. Neither reached the censor. After two more moves, a try drew a reset, 13 to 16 s after the first.
+**How it showed.** A successor sent the gate a reset at once, and another for each try of the client. None reached the censor. A try drew a reset only 8 to 16 s later.
 
-**Cause.** Not traced. In the flow that was read whole, the old owner's answers had been missing too, but for one. So the way from the gate may have been losing packets; the gate's own drops were not looked at.
+**Cause.** The gate was sound. All 11 captured resets bore `kPlayedLoss`, which tells it to drop them.
+Both successors had started after their flow, and so [doubted](bug-1762-a-new-successor-left-a-gap.md) that the client had the first bytes. They then [aborted](bug-2100-a-successor-aborts-on-a-guess.md).
+`Voice::would_show_gap` holds back all that lies beyond those bytes until the socket takes an acknowledgement of them, and a closed socket takes none.
 
-**Test.** None. `./run bench promises --again` has the seed.
+**Fix.** A RST without ACK passes. Its number is the one that the client has just acknowledged, so it shows no gap.
+
+**Cost.** None.
+
+**Test.** `DoubtedStart.AClientIsResetOnceTheSuccessorHasGivenUp`. `./run bench promises --again` has the seed.

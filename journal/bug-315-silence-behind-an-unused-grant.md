@@ -19,3 +19,8 @@ A gate could tell a second tap itself before the reset. That was weighed against
 | Every relay is full, or the successor alone is cut off from every other tap | Yes, for as long as that lasts. But the model fails if an unused grant is copied as owned (`UNCOPIED`), so it needs a new rule there first |
 
 **Test.** `OpenClaim.AClientHearsFromSomeone*` is expected to fail.
+
+## An attempt
+
+A copy of the model got that rule. A gate with other taps and an unused grant sends them a closed entry, until it is wiped itself. It has the client reset once one of them has that.
+`spin -run -E -w26 handoff.pml` then finds a run in which the decoy is heard after the handoff, within 883,245 states. So the rule is not sound as it stands, and was not built into the tap.

@@ -24,3 +24,15 @@ In one, a successor took half of its gate's round trip of 250 ms for its lead. A
 The other's handshake fell into the moment when the queue drained, and so probably mixed two offsets. A relay could leave such a flow plain; that was not built.
 
 The offset itself cannot be mended by pings. A queue of 24 ms on the way back gives the very times of a backplane of 12 ms each way, with a clock that is 12 ms behind.
+
+## An attempt
+
+In the commit "Try leads for bugs 540, 710, 1383 and 1507", a relay leaves such flows plain. With `--faults kill-relay,slow-tap --runs 80`:
+
+| It refuses a flow | Handoffs | `unknown_distance` | Early flows |
+|---|---|---|---|
+| As today | 17,675 | 230 | 0 |
+| Also if an offset moved by 2 ms in its handshake | 17,307 | 458 | 0 |
+| And if either of its taps is over 80 ms away | 17,402 | 3,525 | 0 |
+
+Those runs no longer show the bug, nor do 400 with every kind of fault. So both rules had a cost and no gain that could be measured, and neither mends the offset behind a queue that stands. They were undone.

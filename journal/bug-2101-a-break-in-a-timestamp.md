@@ -1,0 +1,9 @@
+# Bug 2101: a first owner's timestamp fitted no socket (open)
+
+**Found by** the promise check, as one `header_break` beside 9,476 handoffs in `overlapping` 736402, on a busy machine.
+
+**How it showed.** The checker found `break_in_timestamp` on a segment 28.6 s into an IPv6 flow, 32 s after the last fault. The same bytes came again 27 ms later.
+
+**Cause.** Not traced. No tap's capture has a backplane message in the 4 s before, so a stall may have held the packet for longer than the checker's 2 s. But those captures are sparse, and the links reported no frame over 1.05 s late.
+
+**Test.** None.
