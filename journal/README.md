@@ -154,6 +154,7 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [refusals-in-the-checks](refusals-in-the-checks.md): Why the check has thousands of refused streams
 - [simulator-after-the-fixes](simulator-after-the-fixes.md): Two million handoffs, and what failed
 - [weakened-checks-of-050](weakened-checks-of-050.md): Each check that 0.5.0 had eased, and what became of it
+- [second-check-of-changed-tests](second-check-of-changed-tests.md): Whether the tests that later fixes changed are as strict
 - [review](review.md): A model's trial of the guides, and review of the code
 - [newcomer-trial](newcomer-trial.md): A model's set-up from the packages and guides alone
 - [whole-device-trial](whole-device-trial.md): A second model's search for leaks from the whole device
