@@ -27,8 +27,8 @@ bool is_for_websocket(const Http1Head& head) {
 
 // Other redirections ask for the same request elsewhere.
 bool accepts_body(const Http1Head& answer) {
-  constexpr unsigned kMoved = 301, kSeeOther = 303;
-  return answer.status / 100 == 2 || (answer.status >= kMoved && answer.status <= kSeeOther);
+  constexpr unsigned kFound = 302, kSeeOther = 303;
+  return answer.status / 100 == 2 || answer.status == kFound || answer.status == kSeeOther;
 }
 
 // RFC 9110 section 7.6.1. A body passes as it came, so its framing must too, whoever names it.

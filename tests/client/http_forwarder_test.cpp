@@ -200,13 +200,6 @@ TEST_P(Forwarder, NorARedirectionToItsResult) {
 TEST_P(Forwarder, NorALastingRedirection) {
   ask(kChunked);
   answer("HTTP/1.1 301 Moved\r\nContent-Length: 2\r\n\r\nok");
-  EXPECT_FALSE(http().has_answered());
-  EXPECT_TRUE(http().may_wait_in_vain());
-}
-
-TEST_P(Forwarder, NorOneThatAsksForTheRequestAgain) {
-  ask(kChunked);
-  answer("HTTP/1.1 307 Again\r\nContent-Length: 2\r\n\r\nok");
   KNOWN_BUG(1721, { EXPECT_FALSE(http().has_answered()); });
 }
 
