@@ -35,6 +35,8 @@ _FAILED_BEFORE = [
     ("crowd", 582019, 1), ("outages", 582020, 1), ("overload", 582021, 1), ("udp", 582022, 1),
     ("egress", 582023, 1), ("direct", 582025, 1), ("defaults", 582026, 1),
     (OVERLAPPING, 736402, 1), ("taps", 736403, 1),
+    *((part, seed, 1) for seed, part in enumerate(_WHOLE_CHECK, 419263)
+      if part not in ("absences", "stalls", "dip", "http", "direct")),
     # Whole checks, of which it was not recorded which parts failed.
     *((part, seed, 1) for first in (814207, 260553, 947118)
       for seed, part in enumerate(_WHOLE_CHECK, first)),

@@ -153,6 +153,7 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [promise-check-of-service](promise-check-of-service.md): The check's parts for HTTP, UDP, outages and recovery
 - [refusals-in-the-checks](refusals-in-the-checks.md): Why the check has thousands of refused streams
 - [simulator-after-the-fixes](simulator-after-the-fixes.md): Two million handoffs, and what failed
+- [check-after-the-fixes](check-after-the-fixes.md): The promise check, a record and an upgrade, after the fixes of 0.5.0's bugs
 - [weakened-checks-of-050](weakened-checks-of-050.md): Each check that 0.5.0 had eased, and what became of it
 - [second-check-of-changed-tests](second-check-of-changed-tests.md): Whether the tests that later fixes changed are as strict
 - [review](review.md): A model's trial of the guides, and review of the code

@@ -15,3 +15,5 @@ A program that pauses and one that has given up both send nothing, so any limit 
 To hold those too would hang a program that sends until it is refused, as in bug 1725.
 
 **Tests.** `Forwarder.NorARedirectionToItsResult`, `.NorALastingRedirection` and `test_a_redirection_ends_though_its_program_has_given_the_upload_up`. What is left fails as expected in `Forwarder.NorOneThatAsksForTheRequestAgain`.
+
+**The fix for 301 is undone,** since it [hung curl](bug-2200-an-early-301-hung-curl.md). `Forwarder.NorALastingRedirection` is the expected failure again.

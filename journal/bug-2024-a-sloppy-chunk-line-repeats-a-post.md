@@ -11,3 +11,5 @@
 **Cost.** None. Every answer closes its connection, so a program that finds another end in it takes the rest for no other site's.
 
 **Test.** `Forwarder.PassesAnAnswersChunksAsProgramsTakeThem`.
+
+**What is left.** Another tester (a model) found that the lines `2 x=y` and `0x2` still make wget post again. No fix was tried. `Forwarder.SoItDoesWithJunkAroundASize` is expected to fail.

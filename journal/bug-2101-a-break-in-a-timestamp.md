@@ -7,3 +7,5 @@
 **Cause.** Not traced. No tap's capture has a backplane message in the 4 s before, so a stall may have held the packet for longer than the checker's 2 s. But those captures are sparse, and the links reported no frame over 1.05 s late.
 
 **Test.** None.
+
+`taps` 736403 had three more `header_break` at 58f56b36, on shared cores. The one that was read was also a timestamp, on a first owner's packet.
