@@ -51,3 +51,5 @@ Testers and developers (models) suspected these by reading. None has been shown.
   `RES_OPTIONS` does nothing for a browser behind nscd or nss-resolve. A burst may break a tunnel under a very low `streams_per_tunnel`.
 - **Tap.** At the smallest table, handoffs fell from 15 a second to 3 after 200 s, perhaps since the remnants were full.
 - **Operator.** A site that drops all requests but its front page was learned again with 2 KB a visit. An edit may drop a tap whose drain has not ended. An older fleet file may list a profile of POSTs after the consent has ended.
+- **The latest fixes.** The search for a looped dial may miss its router under rules by source, an IPv6 next hop or a link-local gateway (bug 1943). A VXLAN link's ARP may carry the filter's mark onto its outer packet (2140).
+  One survey's lock may hide that another site's was killed (1960). A site whose initial window varies may fail the check (2160). For a client of 0.5.0, no closed upload gave way in a full tunnel, in one run (1880).
