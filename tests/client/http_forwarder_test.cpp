@@ -156,6 +156,15 @@ TEST_P(Forwarder, PassesAnAnswersChunksAsProgramsTakeThem) {
   }
 }
 
+TEST_P(Forwarder, SoItDoesWithJunkAroundASize) {
+  for (const std::string size : {"2 x=y", "0x2"}) {
+    const std::string body = size + "\r\nok\r\n0\r\n\r\n";
+    ask(kGet);
+    const auto passed = answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body);
+    KNOWN_BUG(2024, { EXPECT_THAT(passed, EndsWith(body)); });
+  }
+}
+
 TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
   for (const std::string body : {"x\r\n", "1\r\nab\r\n", "fffffffffffffffff\r\n"}) {
     ask(kChunked);
@@ -218,9 +227,9 @@ TEST_P(Forwarder, OnlyTheSitesOwnResetBecomesAnAnswer) {
          {tunnel::Ending::kReset, tunnel::Ending::kTunnelLost, tunnel::Ending::kOverLimit}) {
       ask(kChunked);
       answer(std::string("HTTP/1.1 ") + status + "\r\n\r\n");
-      EXPECT_EQ(as_text(http().read_failure(ending)).ends_with('\n'),
-                ending == tunnel::Ending::kReset)
-          << status;
+      const Bytes rest = http().read_failure(ending);
+      EXPECT_EQ(as_text(rest).ends_with('\n'), ending == tunnel::Ending::kReset) << status;
+      EXPECT_EQ(rest.empty(), ending != tunnel::Ending::kReset && *status == '3') << status;
       EXPECT_EQ(http().has_answered(), ending == tunnel::Ending::kReset) << status;
     }
   }
