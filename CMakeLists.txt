@@ -6,7 +6,7 @@ option(REFRACT_STATION "Build the tap, the relay and refractctl as well as the c
 # saved is not measured. Both presets turn it on. It has no journal entry.
 option(REFRACT_TESTS "Build the tests, the lab, the simulator and the benchmarks" OFF)
 # Finds memory errors; how many is not counted. Off, since such a relay carries under a third as
-# much. `./run test` turns it on. See journal/load-rig.md.
+# much. `./run test` turns it on. See journal/decisions/load-rig.md.
 option(REFRACT_SANITIZE "Build with ASan and UBSan, and build the fuzz targets" OFF)
 
 include(GNUInstallDirs)

@@ -1,6 +1,6 @@
 # The target `guided` builds guided/refract-relay: the relay, with its cores compiled as one program
 # by the branch counts of a tape. Packages, benchmarks and `./run test` use it. It is not part of
-# `all`, since any change to a core redoes most of it. journal/guided-build.md has its gain.
+# `all`, since any change to a core redoes most of it. journal/decisions/guided-build.md has its gain.
 #
 #   sources -> bitcode -> counting objects -> replay of a tape -> counts
 #                 `------------------------------------------------+-> guided objects

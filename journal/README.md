@@ -1,161 +1,188 @@
 # The journal
 
-Each entry tells of one design decision: the problem, the options that were tried with their numbers, and why one won. Others keep past runs and corner cases.
 An entry is true of the time when it was written. The [manual](../README.md#documentation) describes the product as it is.
 
-Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its number in the tests and the [known issues](../docs/known-issues.md).
+| Folder | One file for each |
+|---|---|
+| `decisions/` | Design decision: the problem, the options tried with their numbers, why one won |
+| `runs/` | Past measurement, check or trial |
+| [`bugs/`](bugs/README.md) | Bug, in `open/` or `fixed/`, under the number that it has in tests |
 
-## Tags and the handoff
+`python3 journal/index.py` writes this page and the list of bugs.
 
-- [tag-and-handoff](tag-and-handoff.md): How a station finds its users and takes a connection over
-- [tag-checks](tag-checks.md): Checking tags quickly
-- [repeated-tags](repeated-tags.md): Why a tag serves only once
-- [small-offer](small-offer.md): A shorter offer, and user data in the first request
-- [early-takeover](early-takeover.md): Whether to take over before the first request
-- [handoff-speed](handoff-speed.md): Winning the race with the decoy
-- [forged-sources](forged-sources.md): Packets forged with the decoy's address
-- [handoff-corner-cases](handoff-corner-cases.md): The handoff's small rules
+## Decisions
 
-## Taps
+### A relay's speed
 
-- [xdp-or-af-xdp](xdp-or-af-xdp.md): Forwarding in the kernel or in user space
-- [tap-tables](tap-tables.md): The tables, and one forwarding function for XDP and the simulator
-- [tap-delay](tap-delay.md): Where the added delay came from
-- [tap-cost](tap-cost.md): What a page costs the taps
-- [tap-leases](tap-leases.md): Going on without a silent tap
-- [no-leases](no-leases.md): Why a silent tap is waited for
-- [tap-corner-cases](tap-corner-cases.md): The tap's small rules
-- [tap-past-runs](tap-past-runs.md): Its benchmark before 0.5.0
+- [A flatter speaking flow, and the relay's own time](decisions/flat-flow.md)
+- [Building the relay by a profile](decisions/guided-build.md)
+- [A rig that fills a shard](decisions/load-rig.md)
+- [A second attempt to halve the relay's own time](decisions/own-logic.md)
+- [The relay's own time](decisions/relay-core.md)
+- [The relay's corner cases](decisions/relay-corner-cases.md)
+- [What a relay core costs](decisions/relay-cost.md)
+- [A busy shard's time in the kernel](decisions/shard-io.md)
 
-## The backplane
+### Cover
 
-- [backplane](backplane.md): Authenticating its messages
-- [backplane-io](backplane-io.md): What a packet costs on it
-- [liveness](liveness.md): How nodes know who is alive
-- [fleet-targets](fleet-targets.md): Control traffic and balance in a large fleet
-- [backplane-tuning](backplane-tuning.md): Its thresholds and small rules
+- [Starting flows on a busy link](decisions/busy-link.md)
+- [Profiles from a busy machine](decisions/busy-recordings.md)
+- [Cover's corner cases](decisions/cover-corner-cases.md)
+- [Cover: what a flow plays](decisions/cover.md)
+- [Pools, batches and shares](decisions/shares.md)
+- [Visits from a model of the site](decisions/site-model.md)
 
-## A relay's speed
+### Faults and overload
 
-- [relay-cost](relay-cost.md): What one core carries, and why
-- [load-rig](load-rig.md): A benchmark that can fill a shard
-- [relay-core](relay-core.md): Cutting the time in the relay's own code
-- [flat-flow](flat-flow.md): A flatter layout for a flow
-- [own-logic](own-logic.md): A second attempt to halve that time
-- [shard-io](shard-io.md): Cutting the time in the kernel
-- [guided-build](guided-build.md): Profile-guided compilation
-- [relay-corner-cases](relay-corner-cases.md): The relay's small rules
-- [relay-past-runs](relay-past-runs.md): Its benchmark before 0.5.0
+- [Flows that nobody is left to end](decisions/abandoned-flows.md)
+- [A flow that has lost its state is over](decisions/dead-flows.md)
+- [The fault model's clauses in full](decisions/fault-clauses.md)
+- [Flows that outlive the nodes that knew them](decisions/lost-memory.md)
+- [Overload: constants and past runs](decisions/overload-tuning.md)
+- [Refusing before degrading](decisions/overload.md)
+- [A relay's own trouble passed for the destination's](decisions/own-trouble.md)
+- [A new tunnel after a crash](decisions/recovery.md)
+- [Seats: sharing a station that is too small](decisions/seats.md)
+- [Slow is not dead](decisions/slow-relays.md)
+- [Finishing a dead relay's flows](decisions/succession.md)
 
-## Faults and overload
+### Looking like the decoy
 
-- [succession](succession.md): Finishing a dead relay's flows
-- [abandoned-flows](abandoned-flows.md): Flows that nobody is left to end
-- [lost-memory](lost-memory.md): Keeping flows alive through a wipe; mostly replaced
-- [dead-flows](dead-flows.md): Why a flow that has lost its state now ends
-- [slow-relays](slow-relays.md): Telling a slow relay from a dead one
-- [own-trouble](own-trouble.md): Telling a relay's own fault from a destination's
-- [recovery](recovery.md): Finding a new tunnel after a crash
-- [overload](overload.md): Refusing users when full; partly replaced
-- [seats](seats.md): Making pages take turns instead
-- [overload-tuning](overload-tuning.md): Overload's constants and past runs
-- [fault-clauses](fault-clauses.md): The fault model's exact conditions
+- [BBR](decisions/bbr.md)
+- [Following the decoy in a closed loop](decisions/closed-loop.md)
+- [Tells that need no classifier](decisions/limits-and-rough-paths.md)
+- [Personas' corner cases](decisions/persona-corner-cases.md)
+- [Sending when the decoy would](decisions/relay-timing.md)
+- [Stock servers](decisions/stock-servers.md)
+- [What the relay's TCP imitates, in detail](decisions/tcp-corner-cases.md)
+- [A TCP that passes for the decoy's](decisions/tcp.md)
+- [The TLS client and personas](decisions/tls-client.md)
 
-## Looking like the decoy
+### Running a station
 
-- [tls-client](tls-client.md): A handshake that looks like a real program's
-- [tcp](tcp.md): A TCP that passes for the decoy's
-- [bbr](bbr.md): Imitating BBR
-- [stock-servers](stock-servers.md): Imitating servers on stock virtual machines
-- [relay-timing](relay-timing.md): Sending when the decoy would
-- [closed-loop](closed-loop.md): Following the decoy's present timing
-- [limits-and-rough-paths](limits-and-rough-paths.md): Tells that need no classifier
-- [persona-corner-cases](persona-corner-cases.md): Personas' small rules
-- [tcp-corner-cases](tcp-corner-cases.md): All that the relay's TCP imitates
+- [Listing thousands of decoys](decisions/catalogue.md)
+- [Finding decoys with a census](decisions/census.md)
+- [Telling the price](decisions/prices.md)
+- [Upgrading a relay without waiting](decisions/relay-swap.md)
+- [Corner cases of the state and of a tap's record](decisions/state-corner-cases.md)
+- [Corner cases of running a station](decisions/station-corner-cases.md)
+- [Corner cases of finding and listing decoys](decisions/survey-corner-cases.md)
+- [What the survey learns, and a bed that shows it](decisions/surveyed-bed.md)
 
-## Cover
+### Tags and the handoff
 
-- [cover](cover.md): What a flow plays
-- [site-model](site-model.md): Making visits from a model of the site
-- [shares](shares.md): More and fresher recordings
-- [busy-recordings](busy-recordings.md): Learning from a busy machine
-- [busy-link](busy-link.md): Starting flows on a busy link
-- [cover-corner-cases](cover-corner-cases.md): Cover's small rules
+- [A takeover before the first request](decisions/early-takeover.md)
+- [Packets forged with the decoy's address](decisions/forged-sources.md)
+- [The handoff's corner cases](decisions/handoff-corner-cases.md)
+- [Winning the race with the decoy](decisions/handoff-speed.md)
+- [A tag serves once](decisions/repeated-tags.md)
+- [A small offer, and frames in the first request](decisions/small-offer.md)
+- [The tag and the handoff](decisions/tag-and-handoff.md)
+- [Checking tags quickly](decisions/tag-checks.md)
 
-## The classifier
+### Taps
 
-- [classifier](classifier.md): How it was designed
-- [tells](tells.md): What removing each tell did
-- [signal-by-source](signal-by-source.md): Measuring each source of its signal apart
-- [personas-and-successors](personas-and-successors.md): Why Chromium, a lone decoy and killed relays scored higher
-- [classifier-method](classifier-method.md): Its load, controls and probes
-- [classifier-runs](classifier-runs.md): Its runs on 0.3.0 and 0.4.0
+- [Removing leases](decisions/no-leases.md)
+- [The tap's corner cases](decisions/tap-corner-cases.md)
+- [What a page costs the taps](decisions/tap-cost.md)
+- [Where the tap's added delay came from](decisions/tap-delay.md)
+- [Leaving out a silent tap by leases](decisions/tap-leases.md)
+- [The tap's tables, and one function for XDP and the simulator](decisions/tap-tables.md)
+- [Forwarding in XDP or in user space](decisions/xdp-or-af-xdp.md)
 
-## The client and the tunnel
+### Testing
 
-- [tunnel](tunnel.md): Reliable streams without timers
-- [read-ahead](read-ahead.md): How far a relay reads ahead of its user
-- [datagrams](datagrams.md): UDP and calls
-- [scheduler](scheduler.md): Trading waiting against cover
-- [page-frontier](page-frontier.md): Faster pages for the same cover
-- [working-set](working-set.md): Which decoys a client uses
-- [blame](blame.md): What a failed flow counts against
-- [decoy-rates](decoy-rates.md): Avoiding a throttled decoy
-- [idle-budget](idle-budget.md): Limiting what idling and chats cost
-- [tunnel-says-what-it-knows](tunnel-says-what-it-knows.md): Notices in place of each end's guesses
-- [profile-notes](profile-notes.md): What seemed to serve only old programs
-- [kept-http-connections](kept-http-connections.md): Keeping `http://` connections open, and why that was undone
-- [real-networks](real-networks.md): Networks on which the client failed
-- [nat64](nat64.md): Networks with only IPv6
-- [portable-client](portable-client.md): Windows and ARM
-- [whole-device](whole-device.md): Carrying every program, and direct sites
-- [tunnel-corner-cases](tunnel-corner-cases.md): The tunnel's small rules
-- [client-rules](client-rules.md): The client's small rules
-- [client-runs](client-runs.md): Its benchmarks before 0.5.0
+- [Carrying the lab's frames](decisions/lab-links.md)
+- [The parameters of the lab's web](decisions/lab-web-parameters.md)
+- [Could the decoy have sent this?](decisions/possible-packets.md)
+- [The promise check learns to judge service](decisions/promise-check-of-service.md)
+- [Telling the decoy's packets from the relay's](decisions/promise-checker.md)
+- [What the promise checker's judges demand](decisions/promise-judges.md)
+- [Why the promise checks refuse thousands of streams](decisions/refusals-in-the-checks.md)
+- [What the model assumes, and what the simulator's judges demand](decisions/simulator-judges.md)
+- [The simulator and the model](decisions/simulator.md)
+- [Sweeping faults over the steps of a handoff](decisions/sweeps.md)
+- [A suite that fails only when the product is wrong](decisions/test-suite.md)
 
-## Running a station
+### The backplane
 
-- [catalogue](catalogue.md): Listing thousands of decoys
-- [census](census.md): Finding sites that are worth a survey
-- [surveyed-bed](surveyed-bed.md): How surveyed real sites serve as decoys
-- [prices](prices.md): Telling operators and users what cover will cost
-- [relay-swap](relay-swap.md): Upgrading a relay without waiting
-- [station-corner-cases](station-corner-cases.md): Small rules of nodes, keys and orders
-- [survey-corner-cases](survey-corner-cases.md): Small rules of finding and listing decoys
-- [state-corner-cases](state-corner-cases.md): How stored state is used after a fault
-- [release-details](release-details.md): Each release's changes in full
+- [What a packet costs on the backplane](decisions/backplane-io.md)
+- [The backplane's thresholds and corner cases](decisions/backplane-tuning.md)
+- [Authenticating the backplane](decisions/backplane.md)
+- [Control traffic and balance](decisions/fleet-targets.md)
+- [Knowing who is alive](decisions/liveness.md)
 
-## Scale, and versions compared
+### The classifier
 
-- [fleet-runs](fleet-runs.md): Running the fleet on separate machines
-- [design-load](design-load.md): Attempts at the full load
-- [fleet-measurements](fleet-measurements.md): The figures of those runs
-- [first-version](first-version.md): The first working version against later ones
-- [cost-of-fixes](cost-of-fixes.md): What the fixes after 0.3.0 cost
+- [The classifier's bed, controls and probes](decisions/classifier-method.md)
+- [The classifier](decisions/classifier.md)
+- [Why Chromium, a lone decoy and killed relays scored higher](decisions/personas-and-successors.md)
+- [Cutting the classifier's signal at its sources](decisions/signal-by-source.md)
+- [Tells, and what removing each one did](decisions/tells.md)
 
-## Testing
+### The client and the tunnel
 
-- [lab-links](lab-links.md): How the lab delays and loses packets
-- [lab-web-parameters](lab-web-parameters.md): The distributions behind the lab's sites and users
-- [test-suite](test-suite.md): Making tests fail only when the product is wrong
-- [simulator](simulator.md): The simulator and the model
-- [sweeps](sweeps.md): A fault at each step of a handoff
-- [simulator-judges](simulator-judges.md): What the model assumes and the simulator demands
-- [promise-checker](promise-checker.md): Telling the decoy's packets from the relay's
-- [possible-packets](possible-packets.md): Judging whether a decoy could have sent a packet
-- [promise-judges](promise-judges.md): What the promise check demands
-- [promise-check-of-040](promise-check-of-040.md): Its last run on 0.4.0
-- [fault-record-of-050](fault-record-of-050.md): Clients under faults, while 0.5.0 was being built
-- [second-fault-record-of-050](second-fault-record-of-050.md): A later and larger such record
-- [third-fault-record-of-050](third-fault-record-of-050.md): One on the finished data path, with the upgrade from 0.4.0
-- [final-check-of-050](final-check-of-050.md): Every check and timing on the finished 0.5.0
-- [leads-after-050](leads-after-050.md): A record of 0.5.0, and suspicions that nobody has tried
-- [promise-check-of-service](promise-check-of-service.md): The check's parts for HTTP, UDP, outages and recovery
-- [refusals-in-the-checks](refusals-in-the-checks.md): Why the check has thousands of refused streams
-- [simulator-after-the-fixes](simulator-after-the-fixes.md): Two million handoffs, and what failed
-- [check-after-the-fixes](check-after-the-fixes.md): The promise check, a record and an upgrade, after the fixes of 0.5.0's bugs
-- [weakened-checks-of-050](weakened-checks-of-050.md): Each check that 0.5.0 had eased, and what became of it
-- [second-check-of-changed-tests](second-check-of-changed-tests.md): Whether the tests that later fixes changed are as strict
-- [review](review.md): A model's trial of the guides, and review of the code
-- [newcomer-trial](newcomer-trial.md): A model's set-up from the packages and guides alone
-- [whole-device-trial](whole-device-trial.md): A second model's search for leaks from the whole device
+- [Who is to blame for a failed flow](decisions/blame.md)
+- [The client's small rules and constants](decisions/client-rules.md)
+- [Datagrams and calls](decisions/datagrams.md)
+- [A throttled decoy](decisions/decoy-rates.md)
+- [A budget for idling and small talk](decisions/idle-budget.md)
+- [The `http://` proxy kept its connection, and no longer does](decisions/kept-http-connections.md)
+- [A network with only NAT64](decisions/nat64.md)
+- [The frontier for pages on the five decoys](decisions/page-frontier.md)
+- [One client for Linux, Windows and ARM](decisions/portable-client.md)
+- [What seemed to serve only old programs](decisions/profile-notes.md)
+- [How far a relay reads ahead](decisions/read-ahead.md)
+- [Real networks, programs and hosts](decisions/real-networks.md)
+- [The scheduler: wait against cover](decisions/scheduler.md)
+- [The tunnel's thresholds and corner cases](decisions/tunnel-corner-cases.md)
+- [Each end of a tunnel says what it knows](decisions/tunnel-says-what-it-knows.md)
+- [Reliability without timers](decisions/tunnel.md)
+- [The whole device, and direct sites](decisions/whole-device.md)
+- [Which decoys a client uses](decisions/working-set.md)
+
+## Runs
+
+### A relay's speed
+
+- [The relay's past runs](runs/relay-past-runs.md)
+
+### Running a station
+
+- [Each release's changes in full](runs/release-details.md)
+
+### Scale, and versions compared
+
+- [What the fixes after 0.3.0 cost: the runs that failed or were spoilt](runs/cost-of-fixes.md)
+- [Showing the design load](runs/design-load.md)
+- [The first working version, the released one, and the present one](runs/first-version.md)
+- [The fleet's measurements, up to 0.5.0](runs/fleet-measurements.md)
+- [Running the fleet on separate machines](runs/fleet-runs.md)
+
+### Taps
+
+- [The tap's past runs](runs/tap-past-runs.md)
+
+### Testing
+
+- [The checks after the fixes of 0.5.0's bugs](runs/check-after-the-fixes.md)
+- [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)
+- [The final check of 0.5.0](runs/final-check-of-050.md)
+- [A record of 0.5.0, and leads](runs/leads-after-050.md)
+- [A newcomer's trial of the guides](runs/newcomer-trial.md)
+- [The last promise check of version 0.4.0](runs/promise-check-of-040.md)
+- [A trial and a review](runs/review.md)
+- [A second check of changed tests](runs/second-check-of-changed-tests.md)
+- [A second record of clients under faults, for 0.5.0](runs/second-fault-record-of-050.md)
+- [The simulator after the fixes that followed 0.5.0](runs/simulator-after-the-fixes.md)
+- [A third record of clients under faults, for 0.5.0](runs/third-fault-record-of-050.md)
+- [What 0.5.0 had weakened, and what became of it](runs/weakened-checks-of-050.md)
+- [A second search for leaks from the whole device](runs/whole-device-trial.md)
+
+### The classifier
+
+- [The classifier's runs of 0.3.0 and 0.4.0](runs/classifier-runs.md)
+
+### The client and the tunnel
+
+- [The client's benchmarks in 0.3.0 and 0.4.0](runs/client-runs.md)

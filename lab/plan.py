@@ -33,10 +33,12 @@ class Options:
     decoys: tuple[str, ...] = STANDARD_DECOYS
     catalogue: int = 0  # sites in all: the decoys, and more of the same kinds in turn
     # Shows users whose decoys take no uploads: pages took 1.91 times the direct time, against 1.65.
-    # Off, since real sites are mixed. Turn it on to work on uploads. See journal/scheduler.md.
+    # Off, since real sites are mixed. Turn it on to work on uploads.
+    # See journal/decisions/scheduler.md.
     get_only: bool = False
     # Real sites that `decoy survey` has listed: the station that an operator gets. Off, since the
-    # survey takes many minutes. Turn it on to see what users pay. See journal/surveyed-bed.md.
+    # survey takes many minutes. Turn it on to see what users pay.
+    # See journal/decisions/surveyed-bed.md.
     surveyed: bool = False
     narrow: int = 0  # of the clients, the last so many pass a gate on the way to one decoy only
     skewed: bool = False  # each relay's steady clock is up to a month ahead of the taps'
@@ -46,21 +48,21 @@ class Options:
     # The profiles are recorded while other programs take every core.
     # That shows whether the learner takes stalls out: it took a drawn visit from 3.1 s to 0.26 s.
     # Off, since it starves all else on the machine. Turn it on after a change to the learner. See
-    # journal/busy-recordings.md.
+    # journal/decisions/busy-recordings.md.
     busy_profiles: bool = os.environ.get("LAB_BUSY_PROFILES") == "1"
     # The decoys send with BBR, which shows whether relays keep its pace. Off, since the standard
-    # lab has CUBIC. Turn it on after a change to the sender. See journal/bbr.md.
+    # lab has CUBIC. Turn it on after a change to the sender. See journal/decisions/bbr.md.
     bbr: bool = os.environ.get("LAB_BBR") == "1"
     persona: str = "libcurl"
     systems: tuple[str, ...] = ("linux",)  # whose TCP headers the clients have, in turn
     client_flags: tuple[str, ...] = ()
     relay_settings: tuple[str, ...] = ()  # extra lines for each relay in the fleet file
     # Such a relay has under a third of the capacity, so one machine can overload it. Off, since it
-    # is not what ships. Turn it on to study overload. See journal/load-rig.md.
+    # is not what ships. Turn it on to study overload. See journal/decisions/load-rig.md.
     slow_relays: bool = False  # from the sanitizer build, which stands for a slower machine
     tap_flows: int = 50_000
     # Steadies timing; that gain was not measured alone. Off, since the lab then wants the machine
-    # to itself. Turn it on for the classifier and for timings. See journal/tells.md.
+    # to itself. Turn it on for the classifier and for timings. See journal/decisions/tells.md.
     apart: bool = False  # links, relays and the other hosts each get cores of their own
     jitter: bool = True
     product: bool = True  # without it there are no taps, relays or proxies: only visitors

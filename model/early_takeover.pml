@@ -1,6 +1,6 @@
 /* Could a relay take a flow over so early that the whole first request is the tunnel's? Here it may
  * claim at any time, and the client seals its request whenever it may. With all four safeguards that
- * never happens, so the design keeps the offer in the request (journal/early-takeover.md). */
+ * never happens, so the design keeps the offer in the request (journal/decisions/early-takeover.md). */
 
 #define COUNTED 1 /* a claim loses once the gate has passed a packet that the relay has not seen */
 #define PROOF 2   /* the client sends HTTP until it has heard a relay */

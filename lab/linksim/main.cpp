@@ -128,18 +128,18 @@ int main(int argc, char** argv) {
   unsigned threads = 1;
   // Spreads one relay's datagrams over the threads. With real-time threads, it cut a claim's p99
   // from 10 to 2.5 ms; it was not measured alone. Off, since only the backplane has such busy
-  // hosts, and the lab turns it on there. See journal/lab-links.md.
+  // hosts, and the lab turns it on there. See journal/decisions/lab-links.md.
   bool by_pair = false;
   app.add_option("--control", control, "Path of the control socket")->required();
   app.add_option("--threads", threads, "Forwarding threads")->check(CLI::Range(1, 64));
   app.add_flag("--by-pair", by_pair, "Share frames among threads by source and destination");
   // Without it one thread carries all that a relay fetches, and fills before a shard does. Off,
   // since a relay's connections can then overtake each other. Set it in a rig that loads a relay
-  // fully. See journal/bug-800-one-link-thread-carried-a-relay.md.
+  // fully. See journal/bugs/fixed/0800-one-link-thread-carried-a-relay.md.
   bool spreads_relays = false;
   app.add_flag("--spread-relays", spreads_relays, "Share a relay's TCP among threads by its ports");
   // Saves a wake for each frame; that gain was not measured alone. Off, since frames are then up to
-  // a tick late. Set it in a rig that loads a relay fully. See journal/load-rig.md.
+  // a tick late. Set it in a rig that loads a relay fully. See journal/decisions/load-rig.md.
   unsigned tick_us = 0;
   app.add_option("--tick-us", tick_us,
                  "Work in batches this far apart: far cheaper, but less exact");

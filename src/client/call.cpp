@@ -16,7 +16,7 @@ constexpr Duration kMemory = kLongestSilence + 450ms;
 constexpr Duration kPause = 1s;
 
 // A visit is started for a call if each of its megabytes saves this much waiting, counted as
-// seconds of delay times the seconds for which that lasts. See journal/datagrams.md.
+// seconds of delay times the seconds for which that lasts. See journal/decisions/datagrams.md.
 constexpr float kCallThrift = 0.015F;
 // Records are not evenly long, so room is planned for this many times a call's bytes.
 constexpr float kHeadroom = 1.5F;

@@ -24,7 +24,8 @@ struct Scheduler {
     kForecast,
     // Keeps the room of the coming second above a level.
     // It gains nothing: in the model a page took 3.3 s at 3.04 wire bytes for each useful one,
-    // against 2.8 s at 2.53. Choose it only to measure that again. See journal/scheduler.md.
+    // against 2.8 s at 2.53. Choose it only to measure that again. See
+    // journal/decisions/scheduler.md.
     kLevel,
   };
 
@@ -35,12 +36,12 @@ struct Scheduler {
   // another's.
   // More hides bursts: at 400 ms the classifier scored 62.5% against 64.9%, barely beyond chance.
   // It is not the default, since pages then took 29% longer. Raise it where the censor is known to
-  // look at bursts. See journal/signal-by-source.md.
+  // look at bursts. See journal/decisions/signal-by-source.md.
   Duration spacing = 3ms;
   // Flows that start together meet each other's queue, which ordinary ones seldom do. So one waits,
   // for a while, as long as the others will fill more than this share of the link either way.
   // Unset, only an upload waits for another, since pages would take longer. Set it for people at
-  // high risk. See journal/busy-link.md.
+  // high risk. See journal/decisions/busy-link.md.
   std::optional<float> most_busy;
   // The bytes an hour that listening and small talk may cost.
   float idle_budget = 100e6;

@@ -14,7 +14,7 @@ constexpr Duration kLineWait = 1800ms;
 // A small seat earns a byte of cover in this time, but a line waits no longer than kLongestPause.
 constexpr Duration kByte = 50us;
 constexpr Duration kLongestPause = 2s;
-// In a turn a page takes a little longer, and far fewer flows. See journal/seats.md.
+// In a turn a page takes a little longer, and far fewer flows. See journal/decisions/seats.md.
 constexpr float kTurnPatience = 3;
 constexpr float kTurnSurcharge = 3;
 // A turn that is overdue is asked about no more often.

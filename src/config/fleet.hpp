@@ -28,7 +28,7 @@ struct Node {
   // Takes no new tunnel (a relay) or starts no new handoff (a tap).
   // It lets a node stop without cutting a stream; that gain is not measured. Off, since such a node
   // serves nobody new. `refractctl drain` turns it on before a restart. See
-  // journal/bug-096-drain-ends-too-soon.md and journal/bug-102-tap-never-drains.md.
+  // journal/bugs/fixed/0096-drain-ends-too-soon.md and journal/bugs/fixed/0102-tap-never-drains.md.
   bool draining = false;
 
   bool operator==(const Node&) const = default;
@@ -45,7 +45,7 @@ struct Tap : Node {
   unsigned max_flows = 1'250'000;
   // Counts tags and starts no handoff, so that a carrier can try a tap before any user depends on
   // it; that gain is not measured. Off, since flows that need this tap as their gate stay plain.
-  // Turn it on for a new link's first days. See journal/bug-074-tap-put-in-service.md.
+  // Turn it on for a new link's first days. See journal/bugs/fixed/0074-tap-put-in-service.md.
   bool observe_only = false;
   // Takes either link port down while the other has no carrier.
   bool pass_link_state = true;

@@ -158,7 +158,7 @@ int main(int argc, char** argv) {
       ->type_name("FILE");
   // A device serves programs that ignore proxies, as fast as the proxy: about 24 Mbit/s in the lab.
   // Off, since only a privileged parent can make one. `refract-device` or a phone's app gives one
-  // of these two. See journal/whole-device.md.
+  // of these two. See journal/decisions/whole-device.md.
   CLI::Option* tun = app.add_option("--tun-fd", arguments.settings.tun,
                                     "Serve the TUN device with this inherited descriptor")
                          ->type_name("NUMBER");
@@ -171,7 +171,7 @@ int main(int argc, char** argv) {
       ->type_name("FILE");
   // Keeps out a censor's bundle with no question asked; there is no gain to measure. Unset, since
   // only the user can know it. Give it where there is no terminal. See
-  // journal/bug-041-first-publisher-unasked.md.
+  // journal/bugs/fixed/0041-first-publisher-unasked.md.
   app.add_option("--publisher", arguments.publisher,
                  "Refuse a bundle unless its publisher has this fingerprint")
       ->type_name("FINGERPRINT");
@@ -198,7 +198,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(3, 2000))
       ->type_name("MILLISECONDS");
   // At 0.3 the classifier scored 68.2% against 71.8%. Off, since the median page then took 7 to 30%
-  // longer. Set it at high risk. See journal/busy-link.md.
+  // longer. Set it at high risk. See journal/decisions/busy-link.md.
   app.add_option("--most-busy", scheduler.most_busy,
                  "Visits wait while others fill this much of the link. Lower hides better, and "
                  "slows pages; at high risk, try 0.3")

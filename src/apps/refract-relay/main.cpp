@@ -18,7 +18,7 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->type_name("ADDRESS");
   // Lets the classifier compare the two ways, which scored alike. Unset, since rounds only delay a
-  // light shard. Set it after a change to them. See journal/shard-io.md.
+  // light shard. Set it after a change to them. See journal/decisions/shard-io.md.
   app.add_option("--rounds", rounds,
                  "For measuring: work in rounds always or never, whatever the load")
       ->envname("REFRACT_ROUNDS")

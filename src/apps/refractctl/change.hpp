@@ -46,7 +46,7 @@ struct Change {
   // The operator's word that the nodes that take no orders have the newest key.
   // It lets a station with such nodes change its key; there is no gain to measure. Off, since a
   // wrong word locks users out. Give it once the key has been copied to each of them. See
-  // journal/bug-161-rotate-passes-a-keyless-tap.md.
+  // journal/bugs/fixed/0161-rotate-passes-a-keyless-tap.md.
   bool copied = false;
 
   // Whether that holds of the fleet file that was last sent, or of any node's. A command that was

@@ -493,7 +493,7 @@ void add_decoy_survey(CLI::App& app) {
       ->check(CLI::Range(0.0, 600.0));
   // Lists a site that sets too few cookies for an offer; that gain is not measured. 0, since
   // invented ones make our requests longer than visitors'. Give it where the site's scripts set
-  // that much. See journal/catalogue.md.
+  // that much. See journal/decisions/catalogue.md.
   command
       ->add_option(
           "--cookie-bytes", options->cookie_bytes,
@@ -506,7 +506,8 @@ void add_decoy_survey(CLI::App& app) {
   command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
   // Learns POSTs, and with the next two, uploads: sending 1 MB then cost 3.6 MB, against 12 to 414
   // with sites that take none. Off, since the site gets bodies that it never asked for. Give it
-  // once its owner has agreed. See journal/surveyed-bed.md and journal/prices.md.
+  // once its owner has agreed. See journal/decisions/surveyed-bed.md and
+  // journal/decisions/prices.md.
   CLI::Option* consent =
       command
           ->add_flag(

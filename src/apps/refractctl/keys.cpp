@@ -164,7 +164,7 @@ void add_keys(CLI::App& app) {
   CLI::App* retiring = key->add_subcommand("retire", "Delete the old key");
   // Lets a station with such nodes delete its old key; there is no gain to measure. Off, since a
   // wrong word locks users out. Give it once each of them has the new key and bundle. See
-  // journal/bug-094-retire-without-a-bundle.md.
+  // journal/bugs/fixed/0094-retire-without-a-bundle.md.
   const CLI::Option* copied =
       retiring->add_flag("--copied")
           ->description("The nodes that take no orders have the new key and bundle");

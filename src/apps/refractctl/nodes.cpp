@@ -113,7 +113,8 @@ void add_node(const CLI::App& add, const std::string& kind) {
 // What only the carrier can know of a link.
 void add_statements(CLI::App& command) {
   // Puts the tap in service; there is no gain to measure. Off, since with no such filter one forged
-  // packet finds a user. Give it once the carrier has confirmed it. See journal/forged-sources.md.
+  // packet finds a user. Give it once the carrier has confirmed it. See
+  // journal/decisions/forged-sources.md.
   command.add_flag("--source-filter")
       ->description("State that the carrier lets in no packet that is forged in a decoy's name");
   // Scripts that follow the guide of 0.5.0 give this. It has no effect.

@@ -21,7 +21,7 @@ struct LearnOptions {
   std::string out;
   // Keeps the recorded client's gaps from being scaled by the wrong machine's speed; that gain is
   // not measured. Off, since clients then cannot fit the gaps to their own speed. Turn it on if the
-  // browser ran on another machine. See journal/personas-and-successors.md.
+  // browser ran on another machine. See journal/decisions/personas-and-successors.md.
   bool elsewhere = false;
 };
 

@@ -26,7 +26,7 @@ struct Options {
   unsigned seconds = 330;
   // Keeps visits to paths that no link names; that gain is not measured. None by default, since the
   // censor gets the profile, and such a path may be a secret. Name those that scripts put together
-  // for every visitor. See journal/bug-044-local-exposures.md.
+  // for every visitor. See journal/bugs/open/0044-local-exposures.md.
   std::string public_paths;
   double pause = 0.5;
 };

@@ -493,7 +493,7 @@ void add_recover(CLI::App& app) {
       "recover", "Fetch the fleet file, keys, profiles and bundle back from the nodes");
   // Ends a refusal where no state is both newest and whole; there is no gain to measure. Unset,
   // since it gives other nodes' changes up. Give it when `recover` asks for it. See
-  // journal/bug-160-recover-without-a-whole-state.md.
+  // journal/bugs/fixed/0160-recover-without-a-whole-state.md.
   const CLI::Option* from =
       command->add_option("--from", "Whose state wins, if none is the newest or that is not whole")
           ->type_name("NODE");

@@ -87,7 +87,7 @@ void add_station(CLI::App& app) {
       app.add_subcommand("apply", "Send the fleet file, keys, profiles and bundle to the nodes");
   // It ends a refusal after `recover --from`; there is no gain to measure. Off, since it can lock
   // users out. Give it when a refusal names it, and the relay or its port is gone for good. See
-  // journal/bug-247-chosen-branch-wins-a-shared-decoy.md.
+  // journal/bugs/fixed/0247-chosen-branch-wins-a-shared-decoy.md.
   const CLI::Option* forgone =
       applying
           ->add_option("--give-up",
@@ -97,7 +97,7 @@ void add_station(CLI::App& app) {
           ->take_all();
   // Lets a station with such nodes end its leases; there is no gain to measure. Off, since a wrong
   // word can let decoys be heard. Give it when `apply` asks for it. See
-  // journal/bug-1241-leases-outlast-apply.md.
+  // journal/bugs/fixed/1241-leases-outlast-apply.md.
   const CLI::Option* copied =
       applying->add_flag("--copied")
           ->description("The nodes that take no orders have the fleet file, so leases can end");

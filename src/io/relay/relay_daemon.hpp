@@ -12,7 +12,7 @@ struct RelayOptions {
   std::vector<Prefix> public_addresses;
   // Whether shards work in rounds, whatever their load. Rounds save processor time but make packets
   // up to 0.2 ms late, so by default only busy shards do. Set it to let the classifier compare the
-  // two (journal/shard-io.md).
+  // two (journal/decisions/shard-io.md).
   std::optional<bool> rounds;
 };
 

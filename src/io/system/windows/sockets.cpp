@@ -109,7 +109,7 @@ size_t waiting_bytes(int socket) {
 }
 
 // Bytes count against the send buffer until they are acknowledged. So with a buffer of one byte, a
-// socket is writable only if all have been. See journal/portable-client.md.
+// socket is writable only if all have been. See journal/decisions/portable-client.md.
 size_t unacknowledged(int socket, size_t at_most) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, 1);
   const bool is_empty = (readiness(socket) & (kWritable | kError)) == kWritable;

@@ -1,13 +1,0 @@
-# Bug 1: a classifier tells refracted flows (open)
-
-**Found** by the project's own classifier benchmark.
-
-**Showed** in ordinary use. Version 0.3.0 scores 74 to 76% where P5 allows 52%: 79% with the default persona, 87% with one decoy, and about 99% on 20 flows of one user.
-
-**Cause.** A profile is a sample, so record lengths recur. Timing, the fixed order of a server's steps, timer frames and queueing on the user's link add to that. Flows that the real decoy answers score 59%. That is no floor: nearly all of it is our client's own tell.
-
-**Not fixed.** Seven designs for single tells and a closed loop brought 97% down to 74%, and a late takeover made it worse ([tells](tells.md), [signal by source](signal-by-source.md), [closed loop](closed-loop.md)).
-Replaying recordings seems unable to reach 52%. Never built: the real program as the client, and shaping each flow on a live fetch from the decoy.
-
-**Test.** `test_no_model_scores_significantly_over_52_percent` in `tests/lab/test_classifier.py`, expected to fail. With the small lab's profiles of 120 visits it scored 87.5% (77.9 to 93.3) on 72 flows.
-It is not strict, since so few flows may miss the tell by chance. For the same reason a pass would not show that P5 holds: only `./run bench classifier` can.

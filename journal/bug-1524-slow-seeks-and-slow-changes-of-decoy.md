@@ -1,10 +1,0 @@
-# Bug 1524: a seek in a video, or a change of decoy, can take over 10 s (open)
-
-**Found** in the project's own measurements, and once listed as K38.
-
-**How it shows.** At 3 Mbit/s a seek waits up to 12 s behind what the relay has [read ahead](read-ahead.md). A [throttled decoy](decoy-rates.md) is not avoided if the only other is slow. When all decoys in use leave the taps, a page can wait over 10 s.
-
-**Cause of the seek's wait, by reading.** Until a stream's rate is known the relay reads 2 MB ahead, and leaves its socket's buffer to the kernel, which was seen to hold 2.7 MB. That is 12.5 s at 3 Mbit/s.
-To limit the buffer from the start would end the kernel's tuning for fast streams too, so it was not built.
-
-**Test.** `SessionTest.ASeekEarlyInAVideo*` is expected to fail. A change of decoy has none.

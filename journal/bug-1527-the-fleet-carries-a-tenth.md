@@ -1,11 +1,0 @@
-# Bug 1527: the full fleet carries under a tenth of its load (open)
-
-**Found** by the [design load](design-load.md), and once listed as K41.
-
-**How it showed.** Of 3,000 pages a second 248 were carried, and 6% failed.
-
-**Cause.** A queue on the way to the decoys makes flows lose their races. No seat follows that queue, so clients fall back on the back-off of [bug 16](bug-016-admitted-users-time-out.md).
-
-**Lead, untried.** Count that queue as pressure.
-
-**Test.** `BackOffTest.AnAdmittedUsersPagesLoad*` is the expected failure for one such user. `./run bench design_load` shows the whole.

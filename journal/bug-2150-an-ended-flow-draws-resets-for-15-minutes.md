@@ -1,12 +1,0 @@
-# Bug 2150: an ACK to an ended flow draws a reset for 15 minutes (open)
-
-**Found by** a developer (a model), as what remains of [bug 2022](bug-2022-a-syn-from-a-decoy-draws-a-reset.md).
-
-**How it shows.** In whole-device mode, an ACK with the addresses and ports of an ended flow draws a reset for 15 minutes. By its defaults, Linux's stateful firewall forgets a flow 10 s after a reset, or 2 minutes after a close.
-That shows the mode to whoever saw the flow and can send to the machine, or tries every local port from a decoy's address.
-
-**Cause.** The filter cannot tell that ACK from a decoy's late segment, which a browser's machine would reset.
-
-**Not fixed.** No fix was tried. Connection tracking [lost before](whole-device.md), since it forgets a flow before some decoys send their FIN. A shorter time has the same fault.
-
-**Test,** expected to fail: `test_a_flow_that_was_reset_is_forgotten_as_by_a_firewall`.

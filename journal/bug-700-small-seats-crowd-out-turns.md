@@ -1,16 +1,0 @@
-# Bug 700: pages' first steps crowd out the turns
-
-**Showed** on a real shard that carries about 30 pages a second. With 55 offered it carried 19, and 270 of 1,210 pages were still in line 25 s after the last had begun. [seats.md](seats.md#a-real-shard-turns-for-everyone-first) has the runs.
-
-**Cause.** A page's handshakes and first requests cannot be told from a new chat's, so a small seat carries them, in about five flows. Those come before turns, and at 55 pages a second they alone are most of the 350 flows a second that fill the shard.
-
-| Lead, none built | Its cost |
-|---|---|
-| Streams that open in a burst wait for the turn | So does a messenger that starts beside other programs |
-| A young stream waits longer for room, and so rides on visits that are under way | A new chat connects in 12 s, not 5 |
-| Keep a share of the shard for turns | Small seats' flows are refused, and lines are late |
-
-**Test.** `SeatTest.APageStartsFewFlowsBeforeItsTurn` is the expected failure.
-
-**The second lead, tried.** On a small seat a young stream bought no visit. The test's five pages take 20 flows, where listening takes 12. With young meaning 10 s they took 21, and with 45 s 17, against 11.
-In both a new chat's line missed its 5 s. [Refusing early](bug-1520-a-deadline-that-moved.md) lost too.

@@ -1,0 +1,16 @@
+# Bug 1101: open chats resume late after a long outage
+
+**Found by** a developer (a model), on the running programs, while checking the fix of [bug 920](../fixed/0920-silence-counted-as-death.md).
+
+**How it showed.** The only tap was cut off for 100 s. After its return new streams worked within 4 s, but four open chats went on only after 6 to 22 s. The aim is 5 s. No byte is lost.
+
+**Cause.** Only a visit shows that a tap is back, and one that stays plain is played whole. After 45 s of silence each decoy has an equal part of the idle budget for such probes.
+By default that pays for 24 KB a second in all, so with five decoys even one whose visits are 50 KB is tried only every 10 s.
+
+**Partly fixed.** The lightest decoy that has worked gets half of the budget, and all share the rest. In the model, with five decoys of which one has visits of 35 KB, the longest wait fell from 5.2 s to under 5. With two of 100 and 150 KB it fell from 9.5 s to 5.6.
+
+**Cost.** Where only a heavy decoy leads to the relay, the wait doubles.
+
+**Left.** A probe every 4 s fits the budget only if its visit is under 95 KB, so with heavier decoys one of the two promises must give way. A higher `--idle-budget` shortens the wait. To leave a plain probe early would be cheap, and would mark the user.
+
+**Tests.** `OneLightDecoy.AChatGoesOn*`. `NoLightDecoy.AChatGoesOn*` is expected to fail.

@@ -1,0 +1,14 @@
+# Bug 1453: a survey kept a dead or unlearnable site listed for good
+
+**Found** by a reviewer (a model), among what [bug 321](../fixed/0321-answer-to-the-crawler-unlists.md), [bug 147](../fixed/0147-survey-own-fault.md) and [bug 359](../fixed/0359-maintenance-page-unlists.md) had left. It was once listed as K58.
+
+**Cause.** A failure that might be this machine's changed nothing, however long it lasted. But users' visits go on meanwhile, with a profile that goes stale.
+
+**Fix.** The record notes since when a site has failed, or been put off, while most others passed. After a week of that it is unlisted, until it passes.
+
+**Cost.** A site that turns only the operator away is lost to users after a week, in which each survey has exited with 1.
+
+**Left.** A maintenance notice at a site's first survey, or one of over three days, is learned. It gives the same answers as a site of one page, so no survey can tell. The first survey after its end learns the site again.
+
+**Test.** `test_a_site_that_fails_for_a_week_is_unlisted`.
+What is left shows in `test_a_notice_at_a_sites_first_survey_is_not_learned`, which is expected to fail.

@@ -1,0 +1,61 @@
+# Starting flows on a busy link
+
+Subject: Cover
+
+## The problem
+
+A page starts several flows at once, and they queue behind each other on the user's link. Ordinary visits start at any time, and mostly find it idle. Real libcurl, started at our client's times, scores 56%,
+and 62% on `photos`, so no better script or relay can reach 52% alone.
+
+## The rule
+
+With `--most-busy SHARE`, no flow starts while those under way will fill more than that share of the link's next 560 ms, in either direction. No start waits over 2 s, and a tunnel in doubt does not wait.
+
+An earlier prototype looked only at the forecast, which forgets what has been written. Its `photos` flows still met a queue. So the rule also counts each flow's bytes that the server has not yet answered.
+`SIOCOUTQ` would be more exact, but Windows tells that only by changing the socket's buffer, which would show on the wire.
+
+## Cost
+
+The pages model, 360 pages of 60 users, one seed, on the lab's profiles of 120 visits.
+
+| `--most-busy` | Median page | 90th percentile | Wire bytes for each useful one |
+|---|---|---|---|
+| Off | 3.14 s | 6.56 s | 2.32 |
+| 1 | 3.13 | 7.27 | 2.29 |
+| 0.6 | 3.27 | 7.41 | 2.24 |
+| 0.3 | 3.37 | 8.88 | 2.21 |
+| 0.1 | 4.28 | 11.52 | 2.10 |
+| 0.05 | 5.07 | 13.17 | 2.02 |
+
+**It is off by default.** Even at 1 the slow pages take 11% longer, and the default may cost 5% at most.
+
+## Gain
+
+`./run bench classifier --clients 10 --routes split --seconds 420`, with three `--turn`s, at 2.8 flows for each of 1,597 recordings. Each arm has about 1,800 flows, cross-validated, and is good to 2.3 points.
+The whole lab had three cores, so the relays' lateness is the strongest feature in every arm.
+
+| `--most-busy` | All features | `photos` | The client's clock lag alone | `photos` | Median page |
+|---|---|---|---|---|---|
+| Off | 71.8% | 82 | 56.4% | 72 | 3.2 s |
+| 0.3 | 68.2 | 67 | 51.0 | 54 | 4.1 |
+| 0.1 | 69.4 | 66 | 52.3 | 55 | 4.8 |
+
+The queue no longer shows at 0.3, and 0.1 gains nothing more. Nearly all of the gain is on `photos`.
+
+## Uploads alone, by default
+
+A known tell should need no option. Four rules were tried at a share of 0.3.
+
+| Rule | Result |
+|---|---|
+| Every start waits for the uplink | `photos` fell from 80 to 62%, but calls were late, and an upload of 5 MB took 11.1 s in place of 6.2 |
+| Only a start of an upload waits | A bundle came late, as the held choice kept all others back. Uploads stayed slow after refusals |
+| The scheduler then chooses again, as if nothing waited upward | Still slow after refusals: 27 flows in 20 s, against 119. A visit counted as an upload by its time on the link. The likely cause is that a spared link seems slower |
+| **The same, where a mean visit has room for 150 KB upward** | The client's tests pass unchanged |
+
+| `--clients 14 --routes split --seconds 260 --seed 204881`, two turns, 12 cores of a busy machine | All features | `photos` | Median page |
+|---|---|---|---|
+| Off, 2,470 flows | 70.5% | 75 | 3.6 s |
+| On, 2,352 flows | 68.9 | 60 | 3.6 |
+
+The two overall scores lie within each other's 95% intervals. In the pages model, pages are unchanged. 16 uploads of 5 MB took 8.2 s in place of 6.2 at the median, and 13.5 in place of 9.8 at the 90th percentile, for 7% fewer bytes.

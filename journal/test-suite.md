@@ -1,33 +1,0 @@
-# A suite that fails only when the product is wrong
-
-**Problem.** Three of five runs of CI failed, each in another lab test, and none left anything to trace it by. About 40 places start a lab, so 2.5% each is enough for that.
-
-| Option | Result |
-|---|---|
-| Four labs at a time on all cores, as before | 987 s for the Python tests. Links, checkers and shards of different labs share cores at one real-time priority, and do not preempt each other |
-| **Four cores for each worker, by affinity; timing rigs alone** | 529 s on 22 cores, after 46 s of rigs. The survey's tests took 510 s as one file, and were split. With two cores for each worker, on a busy machine, all passed in 946 s |
-| A cpuset for each lab | Not built. Affinity is inherited by all that a lab starts, needs no cgroup, and the lab already counts its cores by it |
-| Cores for the links alone in each lab | Not built. A lab uses well under one of its four cores, and its links were at most 256 µs late at p99 in the two whose summaries were read |
-
-**Evidence.** `lab/evidence.py` keeps a test lab's logs, the censor's last headers, the links' worst lateness and the stolen time. The histogram of lateness ended at 0.26 s, which hid just the
-standstills that matter, so it now goes to 8 s.
-
-**The failure of `test_real_decoy[reboot]`.** CI had one flow of twelve with a reset that answered no segment. A reviewer (a model) had guessed at the `sleep(0.5)` after the kill. That is a real race,
-and is gone, but it fails another line. What does give CI's failure is a standstill of the lab's links for over 1 s: the checker takes no older segment for a reset's cause, and the test pokes
-its flows in turn, so one is hit. Stopping the link simulator for 1.1 s gave it in one of two tries, beside a `too_soon` that CI did not have. With no standstill, 1,200 flows had no tell.
-That this was CI's cause is likely, not proved. The limit of 1 s stays; the test now prints the flow's packets, and the summary shows a standstill.
-
-**Wrong guesses, while replacing sleeps with events.**
-- "The ICMP error reaches the decoy" is no event: on a refracted flow it goes to the relay. A connection opened behind it is one.
-- "The relay holds no flow" is none either. It failed 1 run of 10, most likely since a killed client's last packet was lost, after which a relay waits as a real server would.
-- Waiting for a whole plain visit before counting handoffs passed ten times, but a reviewer (a model) found it weaker. The test now ends the clients first, and opens a connection behind each.
-
-The sleeps that are left are a part of a scenario, a poll's pause, or a time in which something must not happen. A slow machine cannot fail a test by them.
-
-**Found on the way.** Whole runs failed by chance twice, and each time the product was wrong: bugs [431](bug-431-filter-loaded-after-the-page.md) and [432](bug-432-remembered-reordering-refused-cubic.md).
-
-**Commits that are gone.** Two branches that had failed CI were merged as one commit, 25a89be. The journal still names some of their own: 1cacc36, 4782fb5, 4db32b1, 87f84b4, 8c93a75, cb4ab3c and fa2a676.
-All lay between 9f973d2 and 25a89be.
-
-**Wine that does not start.** A client under Wine once ended at its start without a word. Of 8,000 starts with Wine's errors shown, one ended so, with "failed to map the shared user data".
-Debian's `wine64` has no preloader to reserve that fixed address, so a heap that is placed at random can take it. Wine now runs under `setarch -R`. That this was the lab's failure is likely, not proved.
