@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "client/proxy_handshake.hpp"
+#include "client/proxy/proxy_handshake.hpp"
 
 // A short run would seldom get past a head by chance, so the input mostly picks whole phrases.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -1,9 +1,9 @@
-#include "client/proxy_handshake.hpp"
+#include "client/proxy/proxy_handshake.hpp"
 
 #include <cstdlib>
 
-#include "client/datagram_check.hpp"
-#include "client/socks_datagram.hpp"
+#include "client/proxy/datagram_check.hpp"
+#include "client/proxy/socks_datagram.hpp"
 
 // The first byte says where the input is cut in two. All of it is also read as a datagram.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -1,1 +1,2 @@
-refract_library(client refract_tunnel refract_cover refract_bundle)
+refract_library(client refract_tunnel refract_cover refract_bundle
+                FOLDERS decoys flows health planning proxy tunnels)

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "client/datagram_check.hpp"
-#include "client/errands.hpp"
-#include "client/planner.hpp"
-#include "client/status.hpp"
+#include "client/health/status.hpp"
+#include "client/planning/planner.hpp"
+#include "client/proxy/datagram_check.hpp"
+#include "client/tunnels/errands.hpp"
 
 namespace refract::client {
 

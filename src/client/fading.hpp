@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "client/forecast.hpp"
+#include "client/planning/forecast.hpp"
 
 namespace refract::client {
 

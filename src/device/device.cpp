@@ -1,6 +1,6 @@
 #include "device/device.hpp"
 
-#include "client/datagram_check.hpp"
+#include "client/proxy/datagram_check.hpp"
 
 namespace refract::device {
 namespace {

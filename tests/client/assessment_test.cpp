@@ -1,4 +1,4 @@
-#include "client/assessment.hpp"
+#include "client/health/assessment.hpp"
 
 #include <gtest/gtest.h>
 

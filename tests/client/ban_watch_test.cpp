@@ -1,4 +1,4 @@
-#include "client/ban_watch.hpp"
+#include "client/health/ban_watch.hpp"
 
 #include <gtest/gtest.h>
 

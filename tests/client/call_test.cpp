@@ -1,5 +1,5 @@
 #include "client/echo_client.hpp"
-#include "client/socks_datagram.hpp"
+#include "client/proxy/socks_datagram.hpp"
 #include "known_bug.hpp"
 
 namespace refract::client {

@@ -1,4 +1,4 @@
-#include "client/demand.hpp"
+#include "client/planning/demand.hpp"
 
 #include <gtest/gtest.h>
 

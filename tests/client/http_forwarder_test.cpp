@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "client/proxy_handshake.hpp"
+#include "client/proxy/proxy_handshake.hpp"
 #include "known_bug.hpp"
 
 namespace refract::client {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/outcome_log.hpp"
+#include "client/health/outcome_log.hpp"
 
 namespace refract::client {
 

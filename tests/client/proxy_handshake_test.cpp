@@ -1,4 +1,4 @@
-#include "client/proxy_handshake.hpp"
+#include "client/proxy/proxy_handshake.hpp"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

@@ -1,4 +1,4 @@
-#include "client/scheduler.hpp"
+#include "client/planning/scheduler.hpp"
 
 #include <gmock/gmock.h>
 

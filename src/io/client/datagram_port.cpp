@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/socks_datagram.hpp"
+#include "client/proxy/socks_datagram.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "wire/invariant.hpp"

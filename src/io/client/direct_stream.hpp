@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/streams.hpp"
+#include "client/tunnels/streams.hpp"
 #include "io/client/descriptors.hpp"
 #include "io/client/direct_lookup.hpp"
 #include "io/client/served_socket.hpp"

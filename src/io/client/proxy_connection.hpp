@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/proxy_handshake.hpp"
+#include "client/proxy/proxy_handshake.hpp"
 #include "io/client/datagram_port.hpp"
 #include "io/client/loop.hpp"
 #include "io/client/served_socket.hpp"

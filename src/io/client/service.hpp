@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "client/scheduler.hpp"
+#include "client/planning/scheduler.hpp"
 #include "device/rules.hpp"
 #include "io/client/state_folder.hpp"
 

@@ -8,7 +8,7 @@
 #include <set>
 #include <thread>
 
-#include "client/refresh.hpp"
+#include "client/decoys/refresh.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "wire/error.hpp"

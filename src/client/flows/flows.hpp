@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/flows/flow.hpp"
+#include "client/planning/link_meter.hpp"
+
+namespace refract::client {
+
+// What a tunnel's flows under way will bring.
+struct Supply {
+  Forecast room;
+  // For how much longer the relay will be heard with no long silence.
+  Duration steady{};
+  bool speaking = false;
+};
+
+// The open connections to decoys, and the limits on further ones.
+class Flows {
+ public:
+  explicit Flows(Flow::Context context) : context_(context) {}
+
+  void set_station(std::shared_ptr<const Station> station) { station_ = std::move(station); }
+  [[nodiscard]] const Station& station() const { return *station_; }
+  // Of the latest flow, already when it connects.
+  [[nodiscard]] bool connects_as_browser() const { return connects_as_browser_; }
+
+  // With no `session` the flow asks for a new tunnel.
+  void start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
+             Instant now);
+  // Null if it has been closed.
+  [[nodiscard]] Flow* find(SocketId socket) const;
+  // Call after each call into a flow, which may be gone afterwards.
+  void settle(SocketId socket);
+  std::vector<SocketId> take_due(Instant now);
+  // No flow's timer is earlier. It is asked for after every packet, too often to look at each flow.
+  [[nodiscard]] Instant next_timer() const { return next_timer_; }
+  // `patience` is how long a handshake may be silent.
+  void report_breaks(Duration patience, Instant now);
+  [[nodiscard]] std::vector<SocketId> sockets() const;
+  // No flow starts while those under way will spend this much.
+  void set_budget(uint64_t bytes) { budget_ = bytes; }
+
+  [[nodiscard]] size_t size() const { return flows_.size(); }
+  [[nodiscard]] Instant last_started() const { return last_started_; }
+  [[nodiscard]] bool relay_speaks(Instant now) const;
+  // A flow is undecided, and has had answers, but late ones.
+  [[nodiscard]] bool gets_on_slowly() const;
+  // A flow that asks for a new tunnel has connected, and its answer is not yet due.
+  [[nodiscard]] bool expects_greeting(Instant now) const;
+  [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
+  // The share of the link's next half second that they will fill.
+  struct Shares {
+    float up;
+    float down;
+
+    [[nodiscard]] float most() const { return std::max(up, down); }
+  };
+  [[nodiscard]] Shares load(Instant now) const;
+  // A visit to it is an upload, and would begin behind another, which ordinary ones seldom do.
+  [[nodiscard]] bool would_queue(const Decoy& decoy, Instant now) const;
+  // As in Timeline, of all its flows and in order.
+  [[nodiscard]] std::vector<Duration> room_times(const Session& session, float bytes,
+                                                 Instant now) const;
+  // Those of `decoys` that may get another flow now. If `desperate`, then the one whose rest ends
+  // first may when all are resting.
+  [[nodiscard]] Decoys playable(const Decoys& decoys, bool desperate, Instant now) const;
+  // It has as many handshakes under way as it may. If it is playable all the same, one will soon
+  // end, and it is worth the wait: the next best decoy may cost a hundred times as much.
+  [[nodiscard]] bool is_busy(const Decoy& decoy) const;
+
+  LinkMeters link;
+
+ private:
+  crypto::Tag tag_for(const IpAddress& address, Session* session, Instant now);
+
+  Flow::Context context_;
+  std::shared_ptr<const Station> station_;
+  absl::btree_map<SocketId, std::unique_ptr<Flow>> flows_;
+  // By then the link will have carried the visits to decoys that are not counted on.
+  cover::PerSide<Instant> trials_until_;
+  SocketId next_socket_ = 1;
+  bool connects_as_browser_ = false;
+  Instant next_timer_ = kNever;
+  Instant last_started_{};
+  uint64_t budget_ = UINT64_MAX;
+};
+
+}  // namespace refract::client

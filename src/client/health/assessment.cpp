@@ -1,0 +1,350 @@
+#include "client/health/assessment.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "client/planning/forecast.hpp"
+
+namespace refract::client {
+namespace {
+
+using Entries = std::deque<OutcomeLog::Entry>;
+using Verdict = Addresses::Verdict;
+
+// After a blocked decoy the next one answers sooner than this.
+constexpr Duration kShortestOutage = 1500ms;
+// An idle client hears its relay at least this often.
+constexpr Duration kLongestQuiet = 10s;
+
+constexpr unsigned kMostRestDoublings = 12;
+constexpr float kLatestRace = 0.2F;
+
+constexpr Duration kLeastPause = 3ms;
+constexpr float kMostPauseDoublings = 10.9F;
+// A page starts a dozen flows to one decoy at once. If that alone has lost its route, they must not
+// stop all others for seconds. So while another is served, only this many count.
+constexpr unsigned kMostTogether = 2;
+// A relay that refused flows until it seemed dead has refused at least so many more.
+constexpr float kFalseAlarm = 2;
+// For each flow in a row that has been taken over.
+constexpr float kRelief = 0.02F;
+// This long after the last refusal, the pause begins to halve.
+constexpr Duration kHold = 4s;
+constexpr Duration kHalfLife = 500ms;
+static_assert(kHold > kLeastPause * (1 << static_cast<int>(kMostPauseDoublings)));
+
+// This many flows in a row fail before the user is told.
+constexpr unsigned kFailuresToReport = 4;
+// After this many that reached no decoy, those that are yet to be tried are little hope.
+constexpr unsigned kHopeless = 8;
+// The flow that got furthest speaks for the network until so many have got less far. Other decoys
+// may just be blocked, so it takes far more unless one that had got as far is among them.
+constexpr unsigned kToOutweigh = 12;
+constexpr unsigned kToOutweighByOthers = 64;
+
+bool is_takeover(const FlowOutcome* flow) {
+  return flow != nullptr && flow->progress == Progress::kTakenOver;
+}
+
+// Failures in a row at one level, by their places in the log.
+class Streak {
+ public:
+  // An outage takes the failures of so many decoys.
+  explicit Streak(size_t fewest_decoys) : fewest_decoys_(fewest_decoys) {}
+
+  void add(size_t place, const FlowOutcome& flow, bool shows_outage) {
+    since_ = std::min(since_, flow.ended);
+    failed_.insert(flow.decoy);
+    is_general_ |= shows_outage;
+    places_.push_back(place);
+  }
+  // Something has worked. If that ends an outage, its failures are struck from `counts`.
+  bool end(Instant now, std::vector<bool>& counts) {
+    const bool was_outage =
+        is_general() && since_ < now - kShortestOutage && failed_.size() >= fewest_decoys_;
+    for (const size_t place : was_outage ? std::span(places_) : std::span<size_t>()) {
+      counts[place] = false;
+    }
+    outage_ended_ = was_outage ? now : outage_ended_;
+    places_.clear();
+    failed_.clear();
+    since_ = kNever;
+    is_general_ = false;
+    return was_outage;
+  }
+
+  // A flow that began in an outage may report only after it.
+  [[nodiscard]] bool began_in_outage(const FlowOutcome& flow) const {
+    return flow.started < outage_ended_;
+  }
+  [[nodiscard]] bool is_general() const { return is_general_ && since_ != kNever; }
+  [[nodiscard]] Instant since() const { return since_; }
+  [[nodiscard]] const std::vector<size_t>& places() const { return places_; }
+
+ private:
+  size_t fewest_decoys_;
+  std::vector<size_t> places_;
+  absl::flat_hash_set<DecoyId> failed_;
+  Instant since_ = kNever;
+  // It is not only of decoys that did not work anyway. With nothing known to work, any may be.
+  bool is_general_ = true;
+  Instant outage_ended_ = Instant::min();
+};
+
+// For each place in the log.
+struct Blame {
+  std::vector<bool> counts;
+  std::vector<bool> is_provisional;
+  // From there on the failures since the last takeover say something of the network or the station.
+  size_t general_from = SIZE_MAX;
+};
+
+// Failed handshakes.
+void find_network_outages(const Entries& log, Blame& blame, Assessment& result) {
+  Streak streak(1);
+  absl::flat_hash_map<size_t, bool> answers;
+  for (size_t place = 0; place < log.size(); ++place) {
+    const auto* flow = std::get_if<FlowOutcome>(&log[place]);
+    const auto* heard = std::get_if<DecoyHeard>(&log[place]);
+    result.network_is_back = (heard != nullptr || is_takeover(flow)) &&
+                             streak.end(heard != nullptr ? heard->at : flow->ended, blame.counts);
+    if (flow != nullptr && reached_decoy(flow->progress)) {
+      answers[flow->site] = true;
+    } else if (flow != nullptr && flow->verdict == Verdict::kDown &&
+               !streak.began_in_outage(*flow)) {
+      blame.counts[place] = true;
+      streak.add(place, *flow, std::exchange(answers[flow->site], false));
+    }
+  }
+  for (const size_t place : streak.places()) {
+    blame.is_provisional[place] = true;
+  }
+  result.awaits_answer = streak.since() != kNever;
+  result.network_seems_down = streak.is_general();
+}
+
+// Flows that were not taken over, for whatever cause.
+void find_station_outages(const Entries& log, Blame& blame, Assessment& result) {
+  // After one decoy's refusal, it may be only the client's own pause that lets nothing work.
+  Streak streak(2);
+  std::vector<bool> stands(log.size(), true);
+  absl::flat_hash_map<DecoyId, bool> works;
+  for (size_t place = 0; place < log.size(); ++place) {
+    const auto* flow = std::get_if<FlowOutcome>(&log[place]);
+    result.station_is_back = is_takeover(flow) && streak.end(flow->ended, stands);
+    if (is_takeover(flow)) {
+      works[flow->decoy] = true;
+      blame.general_from = SIZE_MAX;
+    } else if (flow != nullptr && streak.began_in_outage(*flow)) {
+      stands[place] = false;
+    } else if (flow != nullptr) {
+      const bool is_deaf =
+          std::max(streak.since(), flow->relay_last_heard) < flow->ended - kLongestQuiet;
+      streak.add(place, *flow, std::exchange(works[flow->decoy], false) || is_deaf);
+      blame.general_from = std::min(blame.general_from, streak.is_general() ? place : SIZE_MAX);
+    }
+  }
+  for (size_t place = 0; place < log.size(); ++place) {
+    const auto* flow = std::get_if<FlowOutcome>(&log[place]);
+    if (flow != nullptr && flow->verdict == Verdict::kNoStation) {
+      blame.counts[place] = stands[place];
+      blame.is_provisional[place] = std::ranges::binary_search(streak.places(), place);
+    }
+  }
+}
+
+// One lost race says little about a decoy that has worked. One that never has is most likely on an
+// untapped route, and each try costs a whole visit.
+Duration rest_after(const FlowOutcome& flow, unsigned failures) {
+  if (flow.decoy_had_worked && failures == 1 && flow.verdict == Verdict::kNoStation) {
+    return 0s;
+  }
+  const unsigned doublings = flow.decoy_had_worked ? failures : 3 + 2 * failures;
+  return 125ms * (1 << std::min(doublings, kMostRestDoublings));
+}
+
+void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
+  // When each last changed. Flows that began before then were under way together.
+  struct Counted {
+    Instant race = Instant::min();
+    Instant plain = Instant::min();
+    Instant handshake = Instant::min();
+  };
+  absl::flat_hash_map<DecoyId, Counted> all_counted;
+  for (size_t place = 0; place < log.size(); ++place) {
+    const auto* flow = std::get_if<FlowOutcome>(&log[place]);
+    if (flow == nullptr) {
+      continue;
+    }
+    Standing& standing = result.decoys[flow->decoy];
+    Counted& counted = all_counted[flow->decoy];
+    const auto is_new = [&](Instant& last) {
+      return flow->started >= last && (last = flow->ended, true);
+    };
+    if ((is_takeover(flow) || flow->lost_race) && is_new(counted.race)) {
+      standing.win_rate += kLatestRace * ((flow->lost_race ? 0.0F : 1.0F) - standing.win_rate);
+    }
+    const bool is_down = flow->verdict == Verdict::kDown;
+    if (is_takeover(flow)) {
+      standing = {.win_rate = standing.win_rate, .last_takeover = flow->ended};
+      result.last_takeover = flow->ended;
+    } else if (blame.counts[place] && is_new(is_down ? counted.handshake : counted.plain)) {
+      const unsigned failures = ++(is_down ? standing.failed_handshakes : standing.plain_flows);
+      standing.is_provisional |= blame.is_provisional[place];
+      standing.last_failure = flow->ended;
+      standing.rests_until =
+          std::max(standing.rests_until, flow->ended + rest_after(*flow, failures));
+    }
+  }
+}
+
+float doublings_at(const Assessment& result, Instant now) {
+  const float halvings = std::max(ratio(now - result.held - kHold, kHalfLife), 0.0F);
+  return std::max(result.doublings - halvings, 0.0F);
+}
+
+void set_pace(const Entries& log, Assessment& result) {
+  // Since the last refusal.
+  unsigned takeovers = 0;
+  DecoyId last_loser = 0;
+  // Flows that were under way when the first of them was refused.
+  struct Together {
+    Instant known = Instant::min();
+    unsigned flows = 0;
+  };
+  absl::flat_hash_map<DecoyId, Together> refused_together;
+  // Of decoys that have not been refused since.
+  absl::flat_hash_map<DecoyId, Instant> last_served;
+  const auto refuse = [&](float flows, Instant at) {
+    result.doublings = std::min(doublings_at(result, at) + flows, kMostPauseDoublings);
+    result.held = at;
+    takeovers = 0;
+  };
+  for (const OutcomeLog::Entry& entry : log) {
+    const auto* flow = std::get_if<FlowOutcome>(&entry);
+    if (const auto* alarm = std::get_if<FalseAlarm>(&entry)) {
+      refuse(kFalseAlarm, alarm->at);
+    } else if (flow != nullptr && flow->refused) {
+      Together& together = refused_together[flow->decoy];
+      together = flow->started < together.known ? together : Together{flow->ended};
+      last_served.erase(flow->decoy);
+      const bool is_alone = std::ranges::any_of(
+          last_served, [&](const auto& other) { return other.second > flow->started; });
+      refuse(++together.flows > kMostTogether && is_alone ? 0 : 1, flow->ended);
+      result.last_refusal = flow->ended;
+    } else if (flow != nullptr && flow->lost_race && flow->decoy != last_loser) {
+      // Each may seem at fault beside a lucky third, but while several lose the refusals go on.
+      result.doublings = doublings_at(result, flow->ended);
+      result.held = flow->ended;
+    } else if (is_takeover(flow)) {
+      last_served[flow->decoy] = flow->ended;
+      const float relief = std::min(kRelief * static_cast<float>(++takeovers), 1.0F);
+      result.doublings -= relief * doublings_at(result, flow->ended);
+    }
+    if (flow != nullptr && flow->lost_race) {
+      last_loser = flow->decoy;
+    }
+    if (flow != nullptr && reached_decoy(flow->progress)) {
+      result.patience = std::max(Assessment::kLeastPatience, 2 * flow->longest_wait);
+    }
+  }
+}
+
+// How far flows get, among failures of which many may be those of blocked decoys.
+class Furthest {
+ public:
+  void add(const FlowOutcome& flow) {
+    const auto before = std::exchange(by_site_[flow.site], flow.progress);
+    if (flow.progress < best_.progress) {
+      best_.runner_up = std::max(best_.runner_up, flow.progress);
+      best_.is_disputed |= before >= best_.progress;
+      if (++best_.lesser >= (best_.is_disputed ? kToOutweigh : kToOutweighByOthers)) {
+        best_ = {best_.runner_up};
+      }
+    } else {
+      best_ = {flow.progress};
+    }
+  }
+  [[nodiscard]] Progress progress() const { return best_.progress; }
+
+ private:
+  struct Best {
+    Progress progress = Progress::kUnreachable;
+    // Of the flows since then.
+    unsigned lesser = 0;
+    Progress runner_up = Progress::kUnreachable;
+    bool is_disputed = false;
+  };
+
+  Best best_;
+  absl::flat_hash_map<size_t, Progress> by_site_;
+};
+
+void find_reach(const Entries& log, const Blame& blame, Assessment& result) {
+  size_t first = log.size();
+  while (first > 0 && !is_takeover(std::get_if<FlowOutcome>(&log[first - 1]))) {
+    --first;
+  }
+  if (first > 0) {
+    result.reach = Progress::kTakenOver;
+  }
+  Furthest furthest;
+  unsigned failures = 0;
+  Instant unreachable_since = kNever;
+  absl::flat_hash_map<size_t, Instant> last_unreachable;
+  const auto is_stale = [&](const FlowOutcome& flow) {
+    constexpr Duration kTimedOut = 20s;
+    return (flow.started < unreachable_since && flow.longest_wait <= Assessment::kLeastPatience) ||
+           (flow.ended - flow.last_answer > kTimedOut &&
+            last_unreachable[flow.site] > flow.last_answer);
+  };
+  for (size_t place = first; place < log.size(); ++place) {
+    const auto* flow = std::get_if<FlowOutcome>(&log[place]);
+    if (flow == nullptr) {
+      continue;
+    }
+    if (flow->progress == Progress::kUnreachable) {
+      unreachable_since = std::min(unreachable_since, flow->started);
+      last_unreachable[flow->site] = std::max(last_unreachable[flow->site], flow->started);
+    } else if (result.reach == Progress::kUnreachable && is_stale(*flow)) {
+      // It got so far before the network went, and has only now timed out.
+      continue;
+    }
+    // Otherwise it only ended a round in which another of the decoy's addresses had answered.
+    if (reached_decoy(flow->progress) || flow->verdict != Verdict::kNoStation) {
+      furthest.add(*flow);
+    }
+    ++failures;
+    using enum FlowOutcome::Hope;
+    if (place >= blame.general_from &&
+        (flow->hope == kNone ? ++result.failures_in_a_row >= kFailuresToReport
+                             : flow->hope == kUntriedDecoys && failures >= kHopeless &&
+                                   !reached_decoy(furthest.progress()))) {
+      result.reach = furthest.progress();
+    }
+  }
+}
+
+}  // namespace
+
+Standing Assessment::standing_of(DecoyId decoy) const {
+  const auto found = decoys.find(decoy);
+  return found == decoys.end() ? Standing() : found->second;
+}
+
+Duration Assessment::pause(Instant now) const {
+  return kLeastPause * (1 << static_cast<int>(doublings_at(*this, now)));
+}
+
+Assessment assess(const OutcomeLog& log) {
+  const Entries& entries = log.entries();
+  Assessment result;
+  Blame blame{std::vector<bool>(entries.size()), std::vector<bool>(entries.size())};
+  find_network_outages(entries, blame, result);
+  find_station_outages(entries, blame, result);
+  rate_decoys(entries, blame, result);
+  set_pace(entries, result);
+  find_reach(entries, blame, result);
+  return result;
+}
+
+}  // namespace refract::client

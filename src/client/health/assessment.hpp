@@ -1,0 +1,79 @@
+#pragma once
+
+// Who is to blame for failed flows: a decoy, the user's network, or the station.
+//
+// A failure counts against a decoy only if others went on working meanwhile. If one that was
+// working failed too, and none worked for a while, that was an outage and counts against nobody.
+// The rule holds at two levels: for handshakes that fail, "working" is to answer at all; for flows
+// that the decoy answers, it is to be taken over. Until the next success shows which case it was,
+// a decoy rests as if it were at fault, so that others get their turn.
+//
+// For example, A has worked, and then A, B and C fail for 5 s until B works. All three start
+// afresh. If A now fails again while B works, that counts.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "client/health/outcome_log.hpp"
+
+namespace refract::client {
+
+// What counts against one decoy since it was last taken over.
+struct Standing {
+  // Flows that it answered itself, and handshakes that failed. Those that were under way together
+  // fail for one cause, and count once.
+  unsigned plain_flows = 0;
+  unsigned failed_handshakes = 0;
+  // Nothing has worked since some of them, so they may yet turn out to be an outage's.
+  bool is_provisional = false;
+  Instant last_failure = Instant::min();
+  Instant rests_until = Instant::min();
+
+  // Of its latest flows. One that lies near its gate often answers before a relay can claim.
+  float win_rate = 1;
+  Instant last_takeover = Instant::min();
+
+  [[nodiscard]] bool has_failed() const { return plain_flows + failed_handshakes > 0; }
+};
+
+struct Assessment {
+  absl::flat_hash_map<DecoyId, Standing> decoys;
+
+  // What to tell the user: kTakenOver, or how far flows get now that they have kept failing. Empty
+  // if too little is known.
+  std::optional<Progress> reach;
+  // Since the last takeover, and with no other hope.
+  unsigned failures_in_a_row = 0;
+  Instant last_takeover = Instant::min();
+  Instant last_refusal = Instant::min();
+
+  // No decoy has been heard since a handshake failed.
+  bool awaits_answer = false;
+  // And it was not only decoys that had been blocked before.
+  bool network_seems_down = false;
+  // The newest entry has ended an outage.
+  bool network_is_back = false;
+  bool station_is_back = false;
+
+  // A handshake that has been silent for this long most likely gets no answer.
+  Duration patience = kLeastPatience;
+  static constexpr Duration kLeastPatience = 2500ms;
+
+  // Of the pause between flows, and when they were last kept from falling.
+  float doublings = 0;
+  Instant held{};
+
+  [[nodiscard]] Standing standing_of(DecoyId decoy) const;
+  // The least time between flows. A station that refuses flows is short of something, and each one
+  // that is replaced adds to its load. So each refusal doubles the pause, until the client starts
+  // fewer flows than a user who is served does. Takeovers bring it down again, and it does not
+  // outlast the refusals.
+  [[nodiscard]] Duration pause(Instant now) const;
+  // That pause leaves a tunnel few flows.
+  [[nodiscard]] bool backs_off(Instant now) const { return pause(now) >= 100ms; }
+};
+
+Assessment assess(const OutcomeLog& log);
+
+}  // namespace refract::client

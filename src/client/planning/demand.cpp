@@ -1,0 +1,354 @@
+// The figures here were fitted to browsers loading pages. journal/decisions/scheduler.md says how.
+
+#include "client/planning/demand.hpp"
+
+namespace refract::client {
+namespace {
+
+// Bytes or exchanges that are expected over a span of time after some sign of them. Its start and
+// length are in round trips.
+struct Guess {
+  float amount;
+  float from;
+  float span;
+};
+
+// A new stream is most often a TLS connection, so a request follows its handshake.
+constexpr Guess kRequest{510, 1.8F, 0.87F};
+constexpr size_t kMostOpened = 16;
+// A burst begins with a few exchanges, which fetch a document. That names further objects. Their
+// span is long, since room that a visit brings seconds later may serve a later wave.
+constexpr Guess kOpening{3.8F, 1.3F, 8.8F};
+constexpr Guess kObjects{800e3, 9.5F, 28};
+// The more of a page has come, the less of that is still to come.
+constexpr float kFirstWave = 1.6e6;
+// An answer follows what a program wrote, and often the program's next word follows that.
+constexpr Guess kRejoinder{0.45F, 0.6F, 1.2F};
+constexpr float kLastRejoinder = 5e6;
+// Once a wave of objects is through, the browser asks for the next. For each byte so far.
+constexpr Guess kNextWave{1.2F, 0.78F, 6.5F};
+// The larger a page has grown, the less likely is another wave.
+constexpr float kLastWave = 690e3;
+// A backlog gets this share of the link in the end, whatever room there is for it yet.
+constexpr float kLeastShare = 0.35F;
+// Exchanges a second while there is a backlog, which needs acknowledgements and credit.
+constexpr float kBacklogExchanges = 0.078F;
+// Times are in round trips of this length, and only in part in the real ones.
+constexpr float kUsualRoundTrip = 0.08F;
+constexpr float kRealShare = 0.25F;
+
+// A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
+constexpr float kWholePage = 1e6;
+// A page's user waits for its last byte, however few are before that.
+constexpr Worth kPageWorth{{1.6F, 770, 0.69F}, {2.8F, 180e3, 0.8F}, 0, {3.6F, 930}, {0.9F, 14e3}};
+// A visit that starts later cannot bring room within so many round trips.
+constexpr float kLeadTime = 7;
+constexpr float kPagePatience = 1;
+// Haste is spent on pages that can still be quick. A second matters less once the bytes in sight,
+// at this rate, would end a page after so many seconds.
+constexpr float kPageRate = 1.8e6;
+constexpr float kSlowPage = 2.6F;
+constexpr float kSlowPatience = 3;
+// A slow page waits for the later scenes of visits that are paid for. After so many seconds they
+// are over, and what is left is worth as much as any backlog.
+constexpr float kOldPage = 7;
+constexpr float kPageWire = 2.5F;
+constexpr float kMostPageWire = 8;
+// The guesses overrate light visits, many of which would serve the same few exchanges.
+constexpr float kPageSurcharge = 1.4F;
+// Cover for a page that is far smaller than a visit would be many times its size.
+constexpr float kTinyPage = 100e3;
+constexpr float kTinyPatience = 2;
+
+constexpr Duration kQuietAfter = 3s;
+// A stream that opens this late in a burst, or after so many, is for the next page, though the user
+// never paused.
+constexpr Duration kLongestPage = 10s;
+constexpr size_t kMostPageStreams = 16;
+constexpr Duration kWaveLife = 650ms;
+constexpr float kLastWords = 1000;
+// An answer this small is a push, to which no reply is expected.
+constexpr float kPushBytes = 4000;
+
+// A burst that stays this small is small talk. One that has no pause is cut into lengths.
+constexpr float kSmallTalk = 2500;
+constexpr Duration kTalkLength = 4s;
+// Small talk waits this long for room that is coming anyway, in each direction.
+constexpr Duration kLineWait = 3300ms;
+constexpr Duration kPushWait = 600ms;
+// So many writes of late are typing, which needs quick exchanges, or a chat.
+constexpr float kTyping = 3.5F;
+constexpr float kKeyExchanges = 0.5F;
+constexpr float kChatting = 1.6F;
+
+// A burst of few streams that has grown this large is a transfer. It wastes little at any speed, so
+// it is not held back. Its sender may wait for a window, so more follows what is in sight.
+constexpr float kBulkDown = 2.4e6;
+constexpr float kBulkUp = 140e3;
+// What follows a long login, such as ssh's, is one from its start. sftp opens its window only as
+// fast as its first bytes arrive.
+constexpr size_t kLoginTurns = 7;
+constexpr float kLoginBytes = 10e3;
+constexpr size_t kBulkStreams = 2;
+// Even a large page is over by then. Taken for a transfer, it would get room for bytes that never
+// come.
+constexpr Duration kPageSpan = 15s;
+constexpr float kDownloadPatience = 0.65F;
+constexpr float kUploadPatience = 2;
+constexpr float kBulkWire = 2;
+constexpr float kDownloadExcess = 1.5F;
+constexpr Guess kMoreDown{0.8F, 2.6F, 8.7F};
+constexpr Guess kMoreUp{1, 0.74F, 6.5F};
+constexpr float kDownloadExchanges = 0.4F;
+constexpr float kUploadExchanges = 0.12F;
+// The upward meter is slow, and has seen only light traffic when an upload begins.
+constexpr float kUploadExcess = 1.5F;
+
+// A video shows as one large answer after another. It stalls unless it gets its rate.
+constexpr uint64_t kLeastRound = 100'000;
+constexpr float kVideoRounds = 1.2F;
+constexpr float kVideoThrift = 0.45F;
+constexpr Guess kNextSegment{1.5F, 0.58F, 3.3F};
+
+// A batch, such as apt's, shows as small rounds, each asked for as soon as the last is over. Room
+// that is ordered only once an answer is announced takes longer than the answer itself.
+constexpr uint64_t kLargestInBatch = 250'000;
+constexpr Duration kPrompt = 100ms;
+constexpr size_t kBatchRounds = 3;
+constexpr Guess kMoreOfBatch{3e6, 3, 16};
+constexpr Guess kBatchExchanges{4, 0, 16};
+
+// Adds `times` the guess, whose sign comes in `sign` seconds. What is past is dropped.
+void spread(Series& series, const Guess& guess, float times, float sign, float round_trip) {
+  const float from = sign + guess.from * round_trip;
+  const float span = guess.span * round_trip;
+  for (size_t bin = 0; bin < kBins; ++bin) {
+    const float within = std::min(start_of(bin + 1), from + span) - std::max(start_of(bin), from);
+    series[bin] += times * guess.amount * std::max(within, 0.0F) / span;
+  }
+}
+
+void expect_steadily(Series& series, float per_second, float seconds) {
+  spread(series, {per_second * seconds, 0, 1}, 1, 0, std::max(seconds, width_of(0)));
+}
+
+// In how many seconds the known backlog will have come.
+float through_in(const Demand& demand, const Series& room) {
+  float left = demand.down;
+  float seconds = 0;
+  for (size_t bin = 0; bin < kBins && left > 0; ++bin) {
+    const float link = demand.link_down * width_of(bin);
+    const float served = std::min(std::max(room[bin], kLeastShare * link), link);
+    seconds += width_of(bin) * std::min(left / served, 1.0F);
+    left -= served;
+  }
+  return seconds;
+}
+
+}  // namespace
+
+DemandModel::DemandModel(std::shared_ptr<History> history)
+    : history_(std::move(history)), wave_(kWaveLife), writes_(kWaveLife) {}
+
+void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
+                                Instant now) {
+  if ((now - burst_.began > kLongestPage || burst_.streams == kMostPageStreams) &&
+      !is_small_talk()) {
+    begin_burst(host, tunnel, now);
+  }
+  spoke(host, tunnel, now);
+  if (opened_.size() == kMostOpened) {
+    opened_.pop_front();
+  }
+  opened_.push_back(now);
+  opened_in_round_ = true;
+  ++burst_.streams;
+}
+
+void DemandModel::wrote(const std::string& host, size_t bytes, const tunnel::Tunnel& tunnel,
+                        Instant now) {
+  const bool apart = now - last_spoke_ > kTick;
+  const bool is_prompt = now - last_answered_ < kPrompt;
+  spoke(host, tunnel, now);
+  const auto amount = static_cast<float>(bytes);
+  burst_.up += amount;
+  writes_.add(amount, now);
+  if (tunnel.unsent() <= bytes) {
+    sending_since_ = now;
+  }
+  if (apart && burst_.down < kLoginBytes && burst_.streams == 1) {
+    ++burst_.turns;
+  }
+  if (apart && is_small_talk()) {
+    keys_.add(1, now);
+    lines_.add(1, now);
+  }
+  const uint64_t answered = tunnel.counters().received - received_before_round_;
+  if (answered > kLeastRound && tunnel.awaited() == 0) {
+    received_before_round_ += answered;
+    batch_ = is_prompt && answered < kLargestInBatch && !opened_in_round_ ? batch_ + 1 : 0;
+    rounds_.add(std::exchange(opened_in_round_, false) ? 0 : 1, now);
+  }
+}
+
+void DemandModel::spoke(const std::string& host, const tunnel::Tunnel& tunnel, Instant now) {
+  const bool paused = now - last_active_ >= kQuietAfter;
+  const bool drawn_out = burst_.up + burst_.down < kSmallTalk && now - burst_.began > kTalkLength &&
+                         (opened_.empty() || now - opened_.back() > kTalkLength);
+  if (paused || drawn_out || (is_small_talk() && host != burst_.host)) {
+    begin_burst(host, tunnel, now);
+  }
+  last_active_ = last_spoke_ = now;
+}
+
+void DemandModel::begin_burst(const std::string& host, const tunnel::Tunnel& tunnel, Instant now) {
+  if (!burst_.host.empty()) {
+    history_->note(burst_.host, burst_.up + burst_.down, now);
+  }
+  observe(tunnel, now);
+  batch_ = 0;
+  burst_ = {host, now, history_->bytes_of(host).value_or(kWholePage)};
+  last_active_ = now;
+}
+
+void DemandModel::observe(const tunnel::Tunnel& tunnel, Instant now) {
+  // A profile on its way is no user's byte. Counted here, it would hide as many of the next.
+  const uint64_t announced =
+      std::max(announced_, tunnel.counters().user_bytes + tunnel.awaited_by_streams());
+  const auto fresh = static_cast<float>(announced - std::exchange(announced_, announced));
+  wave_.add(fresh, now);
+  // Pushes that come often, and do not fit one record, are best served as a chat is.
+  if (fresh > 0 && fresh < kPushBytes && now - last_active_ >= kQuietAfter) {
+    lines_.add(1, now);
+  }
+  burst_.down += fresh;
+  if (fresh > 0 || tunnel.awaited() > 0) {
+    last_answered_ = now;
+  }
+  if (std::max({tunnel.unsent(), tunnel.awaited(), static_cast<uint64_t>(fresh)}) > kPushBytes) {
+    last_active_ = now;
+  }
+}
+
+bool DemandModel::is_small_talk() const {
+  return std::max(burst_.expected, burst_.up + burst_.down) < kSmallTalk;
+}
+
+// A large object is part of a page if streams were opened for others lately.
+bool DemandModel::is_bulk(Instant now) const {
+  const bool in_page =
+      burst_.streams > kBulkStreams && now - opened_[opened_.size() - kBulkStreams] < kPageSpan;
+  const float least_down = burst_.turns >= kLoginTurns ? kLoginBytes : kBulkDown;
+  return !in_page && (burst_.down > least_down || burst_.up > kBulkUp);
+}
+
+Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now) {
+  observe(tunnel, now);
+  Demand demand{.up = static_cast<float>(tunnel.unsent()),
+                .down = static_cast<float>(tunnel.awaited()),
+                .link_up = setting.link.up.rate(),
+                .link_down = setting.link.down.rate()};
+  if (!setting.talking && demand.down == 0 && demand.up < kLastWords) {
+    // The last words of streams that are closing are in no hurry.
+    last_active_ = {};
+    demand.up = 0;
+  } else if (is_small_talk() || now - last_active_ >= kQuietAfter) {
+    expect_talk(demand, setting, now);
+  } else if (rounds_.at(now) > kVideoRounds && demand.up < kPushBytes) {
+    demand.most_thrift = kVideoThrift;
+    const float asked = ratio(last_spoke_ - now, 1s);
+    spread(demand.exchanges, kNextSegment, 1, asked, kUsualRoundTrip);
+    if (batch_ >= kBatchRounds) {
+      spread(demand.exchanges, kBatchExchanges, 1, asked, kUsualRoundTrip);
+      spread(demand.expected.down, kMoreOfBatch, 1, asked, kUsualRoundTrip);
+    }
+  } else if (is_bulk(now)) {
+    expect_bulk(demand, now);
+  } else {
+    expect_page(demand, setting, now);
+  }
+  return demand;
+}
+
+void DemandModel::expect_talk(Demand& demand, const Setting& setting, Instant now) const {
+  if (keys_.at(now) > kTyping) {
+    expect_steadily(demand.exchanges, kKeyExchanges, ratio(kQuietAfter, 1s));
+    return;
+  }
+  const auto wait_for_room = [&](float& backlog, const Series& room, Duration within) {
+    if (total(room, within) >= backlog) {
+      backlog = 0;
+    } else {
+      demand.exchanges[0] = 1;
+    }
+  };
+  wait_for_room(demand.up, setting.supply.up,
+                std::max(sending_since_ + kLineWait - now, kPushWait));
+  wait_for_room(demand.down, setting.supply.down, kPushWait);
+}
+
+void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant now) const {
+  const float size = std::max(burst_.expected, burst_.up + burst_.down);
+  const float weight = std::min(size / kWholePage, 1.0F);
+  const float round_trip = std::lerp(kUsualRoundTrip, ratio(setting.round_trip, 1s), kRealShare);
+  const auto expect = [&](Series& series, const Guess& guess, float times, Instant sign) {
+    spread(series, guess, times, ratio(sign - now, 1s), round_trip);
+  };
+  for (const Instant opened : opened_) {
+    expect(demand.expected.up, kRequest, 1, opened);
+  }
+  expect(demand.exchanges, kOpening, 1, burst_.began);
+  expect(demand.expected.down, kObjects, weight * std::exp(-burst_.down / kFirstWave),
+         burst_.began);
+  expect(demand.exchanges, kRejoinder, std::exp(-burst_.down / kLastRejoinder), last_spoke_);
+  if (demand.down > kPushBytes) {
+    const float end = through_in(demand, setting.supply.down);
+    const float chance = std::exp(-burst_.down / kLastWave);
+    expect_steadily(demand.exchanges, kBacklogExchanges, end);
+    spread(demand.expected.down, kNextWave, chance * burst_.down, end, round_trip);
+  }
+  demand.wire_per_useful = kPageWire;
+  demand.surcharge = kPageSurcharge;
+  if (size < kTinyPage) {
+    demand.patience = kTinyPatience;
+    return;
+  }
+  demand.most_wire_per_useful = kMostPageWire;
+  const float age = ratio(now - burst_.began, 1s);
+  if (age < kOldPage) {
+    demand.worth = kPageWorth;
+    demand.worth.fades_from = kLeadTime * ratio(setting.round_trip, 1s);
+  }
+  const bool is_slow = age + demand.down / kPageRate > kSlowPage;
+  demand.patience = is_slow ? kSlowPatience : kPagePatience;
+}
+
+void DemandModel::expect_bulk(Demand& demand, Instant now) const {
+  const bool upward = burst_.up > burst_.down;
+  demand.patience = upward ? kUploadPatience : kDownloadPatience;
+  demand.wire_per_useful = kBulkWire;
+  if (upward) {
+    demand.link_up *= kUploadExcess;
+    spread(demand.expected.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
+  } else {
+    demand.link_down *= kDownloadExcess;
+    spread(demand.expected.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
+  }
+  const float fading = std::exp(-ratio(now - last_active_, kWaveLife));
+  expect_steadily(demand.exchanges, fading * (upward ? kUploadExchanges : kDownloadExchanges), 1);
+}
+
+bool DemandModel::quiet(const tunnel::Tunnel& tunnel, Instant now) const {
+  return now - last_active_ >= kQuietAfter && tunnel.awaited() == 0 && tunnel.unsent() == 0 &&
+         !tunnel.owes_frames();
+}
+
+bool DemandModel::can_wait(const tunnel::Tunnel& tunnel, Instant now) const {
+  return (is_small_talk() || (now - last_active_ >= kQuietAfter && tunnel.unsent() == 0)) &&
+         static_cast<float>(std::max(tunnel.unsent(), tunnel.awaited())) <= kPushBytes &&
+         keys_.at(now) <= kTyping && (opened_.empty() || now - opened_.back() > kLongestPage);
+}
+
+bool DemandModel::chatting(Instant now) const { return lines_.at(now) > kChatting; }
+
+}  // namespace refract::client

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "client/decoys/working_set.hpp"
+#include "client/flows/flow.hpp"
+#include "client/tunnels/streams.hpp"
+
+namespace refract::client {
+
+// The client's tunnels: which one takes new streams, when a relay is in doubt, and when its tunnel
+// is given up.
+class Sessions {
+ public:
+  Sessions(Streams& streams, WorkingSet& decoys) : streams_(streams), decoys_(decoys) {}
+
+  // Oldest first.
+  [[nodiscard]] const std::vector<std::shared_ptr<Session>>& all() const { return sessions_; }
+  // Those that were given up, and whose relays may live and not know it.
+  [[nodiscard]] const std::vector<std::shared_ptr<Session>>& untold() const { return untold_; }
+  // The one that takes new streams, or null.
+  [[nodiscard]] std::shared_ptr<Session> current() const;
+  // Another tunnel is wanted, if none takes new streams.
+  [[nodiscard]] bool wants_another(Instant now) const;
+
+  // What flows have shown of their relays.
+  void handle_greeting(const Flow& flow, std::shared_ptr<Session> session, Instant now);
+  void handle_word(const Flow& flow, Instant now);
+  void handle_filler(const Flow& flow, Instant now);
+  // A decoy that has worked has answered a tunnel's flow itself.
+  void handle_refusal(const Flow& flow, Instant now);
+
+  void lose(Session& session);
+  void review(Instant now);
+
+ private:
+  [[nodiscard]] bool has_bytes_at_stake(const Session& session, Instant now) const;
+  void drop_lost(Instant now);
+  void doubt(Session& session, Instant now);
+
+  Streams& streams_;
+  WorkingSet& decoys_;
+  std::vector<std::shared_ptr<Session>> sessions_;
+  std::vector<std::shared_ptr<Session>> untold_;
+  std::shared_ptr<History> history_ = std::make_shared<History>();
+  Instant seek_until_{};
+};
+
+}  // namespace refract::client

@@ -1,0 +1,428 @@
+#include "client/tunnels/streams.hpp"
+
+namespace refract::client {
+namespace {
+
+constexpr Duration kLongestWait = 10s;
+// Every relay may lack the same, and each tunnel costs cover for as long as it has a stream.
+constexpr Duration kMoveAgain = 2min;
+// A full fleet gives no other tunnel.
+constexpr Duration kLongestMove = 4s;
+// A stream that carries this much in kLongestStall, both ways together, is getting on.
+constexpr uint64_t kStride = 200'000;
+// Of one association's datagrams.
+constexpr size_t kMostEarly = 16;
+constexpr size_t kMostArrived = 512;
+
+bool anywhere(const Session& /*session*/) { return true; }
+
+}  // namespace
+
+StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
+  const StreamId id = next_++;
+  streams_[id] = {destination, now};
+  if (!destination.valid()) {
+    fail(id, tunnel::Ending::kUnknownHost);
+    return id;
+  }
+  wait(id);
+  return id;
+}
+
+void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant now) {
+  Stream& stream = streams_.at(id);
+  const tunnel::StreamId within = *session->tunnel->open(stream.destination);
+  stream.dials.push_back({session, within});
+  stream.dialled = now;
+  stream.patient = true;
+  if (session->streams.empty()) {
+    session->in_use_since = now;
+  }
+  session->streams[within] = id;
+  if (stream.destination.is_association()) {
+    session->calls.expect_answer(now);
+  } else {
+    session->demand.opened_stream(stream.destination.host, *session->tunnel, now);
+  }
+}
+
+// In scarce room, the streams that a tunnel confirms could starve each other. So further ones wait,
+// and may be refused, until it has got round to those that it has.
+bool Streams::is_behind(const Session& session) const {
+  constexpr size_t kMostUnsent = 12;
+  return room_is_scarce_ && session.tunnel->short_streams_waiting() >= kMostUnsent;
+}
+
+// A chat needs a connection or two. A page's further ones wait here, where they take none of the
+// relay's memory, and no destination loses patience with them. But each is dialled while there is
+// still time for an answer.
+void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Instant now) {
+  constexpr size_t kStreamsOfAChat = 2;
+  constexpr Duration kLongestHold = kLongestStall / 2;
+  absl::btree_map<std::string_view, size_t> dialled;
+  for (const auto& [within, id] : session->streams) {
+    const Stream& stream = streams_.at(id);
+    dialled[stream.destination.host] += stream.dialled >= session->seat.small_since() ? 1 : 0;
+  }
+  bool keeps_up = !(room_is_scarce_ && session->tunnel->is_congested()) && !is_behind(*session);
+  for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
+    Stream& stream = streams_.at(id);
+    stream.patient = true;
+    if (stream.has_dial_in(session.get())) {
+      stop_waiting(id);
+    } else if (keeps_up && session->tunnel->has_room() &&
+               (dialled[stream.destination.host]++ < kStreamsOfAChat ||
+                now - stream.opened >= kLongestHold)) {
+      stop_waiting(id);
+      dial(id, session, now);
+      keeps_up = !is_behind(*session);
+    }
+  }
+}
+
+void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
+  if (session && session->seat.is_small() && !waiting_.empty()) {
+    return place_on_small_seat(session, now);
+  }
+  for (; session && !waiting_.empty(); waiting_.pop_front()) {
+    Stream& stream = streams_.at(waiting_.front());
+    if (!stream.has_dial_in(session.get())) {
+      if (!session->tunnel->has_room()) {
+        full_at_ = now;
+        return;
+      }
+      if (session->tunnel->is_congested()) {
+        if (session->tunnel->stands_still()) {
+          prolong_waiting();
+        }
+        return;
+      }
+      if (is_behind(*session)) {
+        return prolong_waiting();
+      }
+      dial(waiting_.front(), session, now);
+    }
+    stream.waits = false;
+  }
+}
+
+void Streams::ask_for_places(Session& session, bool takes_streams, Instant now) const {
+  // A relay reads only so many requests a second.
+  constexpr Duration kGap = 1s;
+  auto& asked = session.places_asked;
+  const size_t more = takes_streams && !session.tunnel->has_room()
+                          ? waiting_.end() - std::ranges::upper_bound(waiting_, asked.newest)
+                          : 0;
+  if ((more > 0 || waiting_.size() < asked.waiting) && asked.sent <= now - kGap &&
+      session.tunnel->send_message(tunnel::MessageType::kWantPlaces,
+                                   Writer().u32(more).u32(waiting_.size()).view())) {
+    asked = {now, more > 0 ? waiting_.back() : asked.newest, waiting_.size()};
+  }
+}
+
+void Streams::prolong_waiting() {
+  for (const StreamId id : waiting_) {
+    streams_.at(id).patient = true;
+  }
+}
+
+void Streams::fail_waiting(const Session* session, Instant now) {
+  const bool full = session != nullptr && !session->tunnel->has_room();
+  std::vector<StreamId> overdue;
+  std::ranges::copy_if(waiting_, std::back_inserter(overdue), [&](StreamId id) {
+    const Stream& stream = streams_.at(id);
+    const bool is_patient = full || stream.patient || full_at_ >= stream.opened;
+    return now >= (is_patient ? stream.deadline() : stream.opened + kLongestWait);
+  });
+  for (const StreamId id : overdue) {
+    fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);
+  }
+}
+
+// A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
+void Streams::fail_unanswered(Instant now) {
+  for (const auto& [id, stream] : streams_) {
+    if (!stream.waits && !stream.ready && !stream.failure && now > stream.deadline()) {
+      fail(id, stream.refusal.value_or(tunnel::Ending::kTunnelLost));
+    }
+  }
+}
+
+void Streams::hold_starved(const Shortage& shortage, Instant now) {
+  for (auto& [id, stream] : streams_) {
+    if (stream.failure) {
+      continue;
+    }
+    if (stream.ready && stream.tunnel().carried(stream.id()) >= stream.carried + kStride) {
+      stream.carried = stream.tunnel().carried(stream.id());
+      gets_on_until_ = stream.gets_on_until = now + kLongestStall;
+    }
+    if (stream.ready) {
+      tunnel::Tunnel& tunnel = stream.tunnel();
+      const bool starves = now >= stream.gets_on_until && shortage.starves(tunnel, stream.id());
+      tunnel.set_aside(stream.id(),
+                       starves || stream.dials.at(0).session->seat.holds(tunnel, stream.id()));
+    } else if (shortage.is_surely_hopeless(now) && now >= gets_on_until_) {
+      fail(id, tunnel::Ending::kTunnelLost);
+    }
+  }
+}
+
+// Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
+// and no byte twice. The first dial stays, since it may have had the only one that is served. For
+// the same reason a relay that is known to have dialled gets some time to come back.
+void Streams::ask_elsewhere(const Session& session, Instant now) {
+  for (const auto& [within, id] : session.streams) {
+    const Stream& stream = streams_.at(id);
+    const bool is_dialling =
+        session.tunnel->unacknowledged(within) == 0 && now < stream.opened + kLongestWait;
+    if (!stream.ready && !stream.refusal && !is_dialling &&
+        std::ranges::all_of(stream.dials, &Session::seems_dead, &Dial::session)) {
+      wait(id);
+    }
+  }
+}
+
+void Streams::handle_loss(Session& session) {
+  if (!session.tunnel->settled()) {
+    session.tunnel->leave();
+  }
+  cut(session);
+  session.streams.clear();
+}
+
+void Streams::cut(const Session& session) {
+  for (const auto& [within, id] : absl::btree_map<tunnel::StreamId, StreamId>(session.streams)) {
+    if (const Stream& stream = streams_.at(id); stream.ready) {
+      fail(id, stream.failure.value_or(tunnel::Ending::kTunnelLost));
+    } else {
+      go_on_without(id, session);
+    }
+  }
+}
+
+bool Streams::any_spared(const Session& session) const {
+  return std::ranges::any_of(session.streams,
+                             [&](const auto& entry) { return !streams_.at(entry.second).failure; });
+}
+
+void Streams::go_on_without(StreamId id, const Session& session) {
+  const Stream& stream = streams_.at(id);
+  hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
+  if (stream.dials.empty() && stream.refusal) {
+    fail(id, *stream.refusal);
+  } else if (stream.dials.empty()) {
+    wait(id);
+  }
+}
+
+void Streams::wait(StreamId id) {
+  if (!std::exchange(streams_.at(id).waits, true)) {
+    waiting_.insert(std::ranges::upper_bound(waiting_, id), id);
+  }
+}
+
+void Streams::stop_waiting(StreamId id) {
+  if (std::exchange(streams_.at(id).waits, false)) {
+    waiting_.erase(std::ranges::find(waiting_, id));
+  }
+}
+
+void Streams::hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in,
+                      tunnel::Ending ending) {
+  std::erase_if(streams_.at(id).dials, [&](const Dial& dial) {
+    if (!in(*dial.session)) {
+      return false;
+    }
+    dial.session->tunnel->close(dial.id, ending);
+    dial.session->streams.erase(dial.id);
+    return true;
+  });
+}
+
+void Streams::fail(StreamId id, tunnel::Ending ending) {
+  Stream& stream = streams_.at(id);
+  stop_waiting(id);
+  if (!stream.ready) {
+    hang_up(id, anywhere, tunnel::Ending::kReset);
+  }
+  stream.failure = ending;
+  events_.push_back({Event::Kind::kReadable, id});
+}
+
+void Streams::fail_all(tunnel::Ending ending) {
+  for (const auto& [id, stream] : streams_) {
+    if (!stream.failure) {
+      fail(id, ending);
+    }
+  }
+}
+
+bool Streams::any_unanswered() const {
+  return std::ranges::any_of(
+      streams_, [](const auto& entry) { return !entry.second.ready && !entry.second.failure; });
+}
+
+bool Streams::any_talking(const Session* session) const {
+  return std::ranges::any_of(streams_, [&](const auto& entry) {
+    const Stream& stream = entry.second;
+    return (session == nullptr ? stream.waits : stream.has_dial_in(session)) && stream.talking();
+  });
+}
+
+size_t Streams::writable(StreamId id) {
+  const Stream& stream = streams_.at(id);
+  return stream.ready ? stream.tunnel().writable(stream.id()) : 0;
+}
+
+void Streams::write(StreamId id, ByteView bytes, Instant now) {
+  Stream& stream = streams_.at(id);
+  if (stream.unanswered) {
+    *stream.unanswered += bytes.size();
+  }
+  stream.tunnel().write(stream.id(), bytes);
+  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.tunnel(),
+                                           now);
+}
+
+void Streams::finish(StreamId id) {
+  Stream& stream = streams_.at(id);
+  stream.finished = true;
+  stream.tunnel().finish(stream.id());
+}
+
+ByteView Streams::peek(StreamId id) const {
+  const Stream& stream = streams_.at(id);
+  return stream.ready ? stream.tunnel().peek(stream.id()) : ByteView();
+}
+
+void Streams::consume(StreamId id, size_t count) {
+  Stream& stream = streams_.at(id);
+  stream.unanswered = 0;
+  stream.tunnel().consume(stream.id(), count);
+}
+
+std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
+  const Stream& stream = streams_.at(id);
+  if (stream.failure) {
+    return peek(id).empty() ? stream.failure : std::nullopt;
+  }
+  return stream.ready ? stream.tunnel().ending(stream.id()) : std::nullopt;
+}
+
+std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
+                                               tunnel::Connection& program, Instant now) {
+  Stream& stream = streams_.at(id);
+  const bool has_aborted = program.broken() && !program.has_finished();
+  if (stream.failure && stream.awaits_relay() && !stream.tunnel().has_receipt(stream.id()) &&
+      !has_aborted && !end.can_be_told(program)) {
+    stream.failure.reset();
+  }
+  const auto ending =
+      end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
+  // A program that reads its error may ask again, so its request must not arrive once the relay is
+  // back. One that has only ever written may close without seeing the error, and one that has
+  // half-closed may be a forwarder, such as ssh, whose own program has closed.
+  const bool reads = stream.unanswered && !program.has_finished();
+  if (ending && stream.failure == tunnel::Ending::kTunnelLost && reads &&
+      end.can_be_told(program)) {
+    stream.tunnel().withdraw(stream.id());
+  }
+  stream.finished = stream.tunnel().finished(stream.id());
+  return ending;
+}
+
+void Streams::close(StreamId id, tunnel::Ending ending) {
+  stop_waiting(id);
+  // The relay lets only a program's own reset overtake the bytes that it holds.
+  const bool is_ours = ending != tunnel::Ending::kFinished && streams_.at(id).failure;
+  hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
+  streams_.erase(id);
+}
+
+void Streams::send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload,
+                            Instant now) {
+  Stream& stream = streams_.at(id);
+  if (stream.failure || !peer.valid()) {
+    return;
+  }
+  if (stream.ready) {
+    stream.tunnel().send_datagram(stream.id(), peer, payload, now);
+    return;
+  }
+  if (stream.early.size() == kMostEarly) {
+    stream.early.erase(stream.early.begin());
+  }
+  stream.early.emplace_back(now, tunnel::Datagram{id, peer, to_bytes(payload)});
+}
+
+std::optional<tunnel::Datagram> Streams::poll_datagram(StreamId id) {
+  std::vector<tunnel::Datagram>& arrived = streams_.at(id).arrived;
+  if (arrived.empty()) {
+    return std::nullopt;
+  }
+  tunnel::Datagram first = std::move(arrived.front());
+  arrived.erase(arrived.begin());
+  return first;
+}
+
+void Streams::collect_events(Session& session, Instant now) {
+  while (const auto event = session.tunnel->poll_event()) {
+    const StreamId id = session.streams.at(event->stream);
+    if (!streams_.at(id).ready) {
+      handle_answer(id, session, *event, now);
+    } else {
+      const bool has_room = event->kind == tunnel::Event::Kind::kWritable;
+      events_.push_back({has_room ? Event::Kind::kWritable : Event::Kind::kReadable, id});
+    }
+  }
+  while (auto datagram = session.tunnel->poll_datagram()) {
+    const StreamId id = datagram->association = session.streams.at(datagram->association);
+    if (Stream& stream = streams_.at(id); stream.ready && stream.arrived.size() < kMostArrived) {
+      if (stream.arrived.empty()) {
+        events_.push_back({Event::Kind::kReadable, id});
+      }
+      stream.arrived.push_back(std::move(*datagram));
+    }
+  }
+}
+
+void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& event,
+                            Instant now) {
+  Stream& stream = streams_.at(id);
+  if (event.kind == tunnel::Event::Kind::kConfirmed) {
+    stop_waiting(id);
+    hang_up(id, [&](const Session& each) { return &each != &session; }, tunnel::Ending::kReset);
+    stream.ready = true;
+    events_.push_back({Event::Kind::kReady, id});
+    for (const auto& [sent, datagram] : std::exchange(stream.early, {})) {
+      if (now - sent < tunnel::DatagramSender::kLongestWait) {
+        send_datagram(id, datagram.peer, datagram.payload, now);
+      }
+    }
+  } else if (const auto refusal = session.tunnel->ending(event.stream)) {
+    if (refusal == tunnel::Ending::kTunnelLost) {
+      session.draining = true;
+    } else if (refusal == tunnel::Ending::kNoPort && moved_at_ < now - kMoveAgain) {
+      moved_at_ = now;
+      session.avoided_until = now + kLongestMove;
+    } else if (refusal != tunnel::Ending::kNoPort || session.takes_streams()) {
+      stop_waiting(id);
+      stream.refusal = refusal;
+    }
+    go_on_without(id, session);
+  }
+}
+
+std::optional<Event> Streams::poll_event() {
+  while (!events_.empty()) {
+    const Event event = events_.front();
+    events_.pop_front();
+    if (streams_.contains(event.stream)) {
+      return event;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace refract::client

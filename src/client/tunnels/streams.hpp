@@ -1,0 +1,153 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "client/health/shortage.hpp"
+#include "client/tunnels/session.hpp"
+#include "tunnel/stream_end.hpp"
+
+namespace refract::client {
+
+struct Event {
+  enum class Kind : uint8_t {
+    // The relay has reached the destination, and the stream can now be written to.
+    kReady,
+    // peek(), poll_datagram() or ending() has something new. A stream that is refused gets only
+    // this.
+    kReadable,
+    kWritable,
+  };
+
+  Kind kind{};
+  StreamId stream = 0;
+};
+
+// Applications' streams. Each waits for a tunnel, and asks another relay too if that one seems
+// dead. The first to reach the destination gets it. Only then does it carry bytes, and it lives and
+// dies with that tunnel.
+class Streams {
+ public:
+  // As in tunnel::Tunnel. A stream waits until place_waiting() finds it a tunnel.
+  StreamId open(const tunnel::Destination& destination, Instant now);
+  size_t writable(StreamId id);
+  void write(StreamId id, ByteView bytes, Instant now);
+  void finish(StreamId id);
+  [[nodiscard]] ByteView peek(StreamId id) const;
+  void consume(StreamId id, size_t count);
+  [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const;
+  void close(StreamId id, tunnel::Ending ending);
+  void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload, Instant now);
+  std::optional<tunnel::Datagram> poll_datagram(StreamId id);
+  std::optional<Event> poll_event();
+  // As StreamEnd::advance(), for a stream that has a tunnel.
+  std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
+                                        tunnel::Connection& program, Instant now);
+  [[nodiscard]] bool owes_frames(StreamId id) const {
+    return streams_.at(id).tunnel().owes_frames();
+  }
+
+  // `session` is the tunnel that takes new streams, or null.
+  void place_waiting(const std::shared_ptr<Session>& session, Instant now);
+  // Asks its relay once for each stream that has found it full, and says when fewer wait.
+  void ask_for_places(Session& session, bool takes_streams, Instant now) const;
+  // Has that tunnel's streams that are not yet ready wait for another as well.
+  void ask_elsewhere(const Session& session, Instant now);
+  // The streams that wait do so for a relay that may yet be heard again.
+  void prolong_waiting();
+  // The station is crowded, and the decoys that work have little room upward.
+  void set_room_is_scarce(bool is_scarce) { room_is_scarce_ = is_scarce; }
+  void fail_waiting(const Session* session, Instant now);
+  void fail_unanswered(Instant now);
+  // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
+  // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
+  void hold_starved(const Shortage& shortage, Instant now);
+  // Its streams that are ready fail, and the others go on without it. Unless it is lost, advance()
+  // then spares the uploads of programs that may have closed.
+  void cut(const Session& session);
+  [[nodiscard]] bool any_spared(const Session& session) const;
+  // The same, and its relay is to be told.
+  void handle_loss(Session& session);
+  void fail_all(tunnel::Ending ending);
+  void collect_events(Session& session, Instant now);
+
+  [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
+  [[nodiscard]] bool any_unanswered() const;
+  // Whether one of that tunnel's has more to say or to hear. Null stands for those that wait.
+  [[nodiscard]] bool any_talking(const Session* session) const;
+
+ private:
+  // No more bytes than this are taken for a program's way to close, as in TLS.
+  static constexpr uint64_t kGoodbye = 128;
+
+  struct Dial {
+    std::shared_ptr<Session> session;
+    tunnel::StreamId id = 0;
+  };
+
+  struct Stream {
+    tunnel::Destination destination;
+    Instant opened;
+    Instant dialled{};
+    // At most one in each tunnel, and exactly one once it is ready.
+    std::vector<Dial> dials;
+    // A relay's answer. It stands once no dial is left that could yet succeed.
+    std::optional<tunnel::Ending> refusal;
+    // It is in waiting_.
+    bool waits = false;
+    // A tunnel was there for it, so it waits for another as long as it would have for that.
+    bool patient = false;
+    bool ready = false;
+    bool finished = false;
+    // Written since anything was last read. Nothing before the first read.
+    std::optional<uint64_t> unanswered;
+    std::optional<tunnel::Ending> failure;
+    // What it had carried when it last made a stride, and until when that counts as getting on.
+    uint64_t carried = 0;
+    Instant gets_on_until{};
+    // Of an association: what was sent before it was ready, and when, and what has come for it.
+    std::vector<std::pair<Instant, tunnel::Datagram>> early;
+    std::vector<tunnel::Datagram> arrived;
+
+    // By then it is ready or has failed, whatever it has waited for.
+    [[nodiscard]] Instant deadline() const { return opened + kLongestStall; }
+    [[nodiscard]] tunnel::Tunnel& tunnel() const { return *dials.at(0).session->tunnel; }
+    [[nodiscard]] tunnel::StreamId id() const { return dials.at(0).id; }
+    [[nodiscard]] bool has_dial_in(const Session* session) const {
+      return std::ranges::any_of(dials,
+                                 [&](const Dial& dial) { return dial.session.get() == session; });
+    }
+    [[nodiscard]] bool awaits_relay() const {
+      const Session& session = *dials.at(0).session;
+      return session.out_of_reach != kNever && !session.lost;
+    }
+    // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
+    [[nodiscard]] bool talking() const {
+      return !destination.is_association() && (!finished || !unanswered || *unanswered > kGoodbye);
+    }
+  };
+
+  [[nodiscard]] bool is_behind(const Session& session) const;
+  void place_on_small_seat(const std::shared_ptr<Session>& session, Instant now);
+  void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
+  void go_on_without(StreamId id, const Session& session);
+  void wait(StreamId id);
+  void stop_waiting(StreamId id);
+  void hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in, tunnel::Ending ending);
+  void handle_answer(StreamId id, Session& session, const tunnel::Event& event, Instant now);
+  void fail(StreamId id, tunnel::Ending ending);
+
+  absl::btree_map<StreamId, Stream> streams_;
+  // Oldest first.
+  std::deque<StreamId> waiting_;
+  // When a stream last found the tunnel full.
+  Instant full_at_ = Instant::min();
+  // When a relay was last avoided for a lack of its own.
+  Instant moved_at_ = Instant::min();
+  // The latest of any stream's, past ones too.
+  Instant gets_on_until_{};
+  std::deque<Event> events_;
+  StreamId next_ = 1;
+  bool room_is_scarce_ = false;
+};
+
+}  // namespace refract::client
