@@ -1,9 +1,13 @@
-"""Gives each worker cores of its own, and keeps the evidence of the labs of a test that fails."""
+"""Gives each worker cores of its own, orders the files, and keeps a failed lab's evidence."""
 
+import itertools
+import json
+import math
 import os
 import re
 import shutil
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -15,12 +19,32 @@ if worker := os.environ.get("PYTEST_XDIST_WORKER"):
     os.sched_setaffinity(0, cores[first:first + max(1, len(cores) // count)])
 
 from lab import evidence  # noqa: E402
-from lab.runtime import ROOT  # noqa: E402
+from lab.runtime import ROOT, locked  # noqa: E402
+
+SECONDS_FILE = "seconds.json"
 
 
 def pytest_collection_modifyitems(items):
-    """The longest files first, so that no worker ends long after the others."""
-    items.sort(key=lambda item: not item.get_closest_marker("long"))
+    """The longest files first, so that no worker ends long after the others. New ones lead."""
+    known = json.loads((ROOT / "tests" / SECONDS_FILE).read_text())
+    items.sort(key=lambda item: -known.get(file_of(item), math.inf))
+
+
+def file_of(test):
+    return test.nodeid.partition("::")[0]
+
+
+def pytest_terminal_summary(terminalreporter):
+    """Adds each file's time to a table in build/, which may replace the one in tests/."""
+    seconds = Counter()
+    for report in itertools.chain(*terminalreporter.stats.values()):
+        if isinstance(report, pytest.TestReport):
+            seconds[file_of(report)] += report.duration
+    table = ROOT / "build" / SECONDS_FILE
+    with locked(table.with_suffix(".lock")):
+        known = json.loads(table.read_text()) if table.exists() else {}
+        known |= {name: max(round(each), known.get(name, 0)) for name, each in seconds.items()}
+        table.write_text(json.dumps(known, indent=0, sort_keys=True) + "\n")
 
 
 @pytest.fixture(scope="module", autouse=True)

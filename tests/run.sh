@@ -1,94 +1,215 @@
 #!/bin/bash
-# The stages of `./run test`, all by default: ./run test [style] [tidy] [model] [kernels] [units]
-# [cross] [programs] [devices]
+# usage: ./run test [STAGE...]        all stages by default
+#        ./run test quick [COMMIT]    lints what differs from COMMIT, by default main
+#        ./run test lab [SUBJECT...]
+# Each stage builds what it needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source packaging/building.sh
 python=/usr/bin/python3
 cores=$(nproc)
 
-sources() { find src tests lab bench sim fuzz "$@" -type f | sort; }
+# These want every core and wait for no clock. They run side by side, before the labs.
+computing=(style judges units release campaigns tidy cross model kernels)
+# These mostly wait, and a busy machine would disturb them. Each gets cores of its own.
+waiting=(programs windows arm64)
 
 style() {
-  sources -name '*.[ch]pp' | xargs clang-format-19 --dry-run --Werror
+  find src tests lab bench sim fuzz -name '*.[ch]pp' | xargs clang-format-19 --dry-run --Werror
   $python -m flake8
   $python -m mypy
+  $python journal/index.py --check
+}
+
+# run_tidy BUILD_FOLDER [SOURCE...]
+run_tidy() {
+  run-clang-tidy-19 -p "$1" -j "$cores" -quiet "${@:2}" >build/tidy.log 2>&1 ||
+    { grep -A 3 -E '(error|warning):' build/tidy.log && false; }
 }
 
 # With the sanitizer build's commands, since that one has the fuzz targets too.
 tidy() {
-  run-clang-tidy-19 -p build/sanitize -j "$cores" -quiet >build/tidy.log 2>&1 ||
-    { grep -A 3 -E '(error|warning):' build/tidy.log && false; }
+  mkdir -p build/tidy
+  cmake --preset sanitize -B build/tidy >/dev/null
+  run_tidy build/tidy
+}
+
+# A changed header is checked through the source of the same name.
+tidy_changed() {
+  local changed
+  changed=$({ git diff --name-only "$since" && git ls-files --others --exclude-standard; } |
+    sed -n 's/\.[ch]pp$/.cpp/p' | sort -u)
+  [[ -z $changed ]] || { build release build.ninja && run_tidy build $changed; }
+}
+
+# run_units BUILD_FOLDER
+run_units() {
+  local log=$1/Testing/Temporary/LastTest.log
+  ctest --test-dir "$1" -j "$cores" --output-on-failure --no-tests=error
+  awk '/^\[  PASSED  \]/ { count += $4 } END { print count " GoogleTest cases passed" }' "$log"
+  echo "$(grep -c '^expected failure' "$log") failed as expected"
 }
 
 # The C++ tests and a short run of each fuzzer, under ASan and UBSan.
 units() {
-  ctest --test-dir build/sanitize -j "$cores" --output-on-failure --no-tests=error
-  awk '/^\[  PASSED  \]/ { count += $4 } END { print count " GoogleTest cases passed" }' \
-    build/sanitize/Testing/Temporary/LastTest.log
-  echo "$(grep -c '^expected failure' build/sanitize/Testing/Temporary/LastTest.log) failed as expected"
-  # The sanitizer keeps what is freed, so the heap's test needs the release build.
+  build sanitize $(parts src tests fuzz)
+  run_units build/sanitize
+}
+
+plain_units() {
+  build release $(parts tests)
+  run_units build
+}
+
+# The programs that labs run.
+release() {
+  build release $(parts src lab sim bench tests/io_relay)
+  # The sanitizer keeps what is freed, so the heap's test needs this build.
   build/bin/io_relay_test --gtest_filter='Heap.*' --gtest_brief=1
+}
+
+# What judges labs and benchmarks, on made-up records.
+judges() {
+  REFRACT_GUIDED='' build release refract-sim
+  $python -m pytest -q tests/judges
+}
+
+campaigns() {
+  REFRACT_GUIDED='' build release $(parts sim bench)
+  $python -m pytest -q -n $(((cores + 7) / 8)) tests/sim
 }
 
 # Each search wants a core, and a few gigabytes.
 model() { $python -m pytest -q -n $(((cores + 2) / 3)) tests/model; }
 
 # Debian 12's two, and the one whose verifier has counted most.
-kernels() { xargs -n 1 -P "$cores" tests/tap/on_kernel.sh <<<'6.1 6.12 6.18'; }
-
-# The real programs, most of them in labs. tests/conftest.py gives each worker four cores of its own.
-programs() {
-  finish_background
-  local pytest=($python -m pytest -q --durations 5 --ignore tests/model)
-  # On all cores, since a busy machine puts its own delays into the recorded visits.
-  $python -c 'from lab import plan, profiles, runtime
-profiles.learned(runtime.lab_name(), plan.Options())'
-  "${pytest[@]}" -m alone
-  "${pytest[@]}" -m 'not alone' -n $((cores < 8 ? 1 : cores / 4)) --dist loadfile
+kernels() {
+  REFRACT_GUIDED='' build release tap_test
+  xargs -n 1 -P "$cores" tests/tap/on_kernel.sh <<<'6.1 6.12 6.18'
 }
 
 cross() { packaging/cross/build.sh; }
 
-# What `cross` has built. Each system gets half of the cores.
-devices() {
-  finish_background
-  local half=0 system
-  for system in windows arm64; do
-    $python -c "import os
-print(*sorted(os.sched_getaffinity(0))[$((half++))::2], sep=',', end=' ')"
-    echo env "LAB=${LAB:-lab}$half" tests/devices/run.sh $system -n $(((cores + 7) / 8)) --dist loadfile
-  done | xargs -L 1 -P 2 taskset -c
+# prepare_labs TEST...: builds, learns profiles, and runs those of the tests that time something.
+prepare_labs() {
+  build release $(parts src lab sim bench)
+  export REFRACT_NO_BUILD=1
+  # On all cores, since a busy machine puts its own delays into the recorded visits.
+  $python -c 'from lab import plan, profiles, runtime
+profiles.learned(runtime.lab_name(), plan.Options())'
+  # With 5, pytest says that none of them does.
+  (($# == 0)) || $python -m pytest -q -m alone "$@" || (($? == 5)) || failed+=(alone)
 }
 
-# These wait for no clock, so they take the cores that the unit tests leave idle.
-declare -A background
-start_background() {
-  (renice -n 19 $BASHPID >/dev/null; "$1") >"build/$1.out" 2>&1 &
-  background[$1]=$!
+# The real programs, most of them in labs. tests/conftest.py shares the cores out among the workers.
+lab_tests=(tests --ignore=tests/{judges,model,sim})
+programs() {
+  $python -m pytest -q --durations 5 -m 'not alone' -n $((($(nproc) + 2) / 3)) --dist loadfile \
+    "${lab_tests[@]}"
 }
 
-finish_background() {
-  local name failed=0
-  for name in "${!background[@]}"; do
-    wait "${background[$name]}" || failed=1
-    echo "== $name (ended by $SECONDS s)"
-    cat "build/$name.out"
+# What `cross` has built.
+windows() { LAB=${LAB:-lab}0 tests/devices/run.sh windows; }
+arm64() { LAB=${LAB:-lab}1 tests/devices/run.sh arm64; }
+
+running=() failed=()
+
+# start STAGE [CORES]: runs it in the background, if need be on that list of cores.
+start() {
+  mkdir -p build/stages
+  (
+    [[ -z ${2:-} ]] || taskset -pc "$2" $BASHPID >/dev/null
+    # Nothing waits for these, so they take what the builds and unit tests leave.
+    [[ ! $1 =~ tidy|model|cross ]] || renice -n 19 $BASHPID >/dev/null
+    trap 'echo "(ended at $SECONDS s)"' EXIT
+    "$1"
+  ) >"build/stages/$1.out" 2>&1 &
+  running+=("$! $1")
+}
+
+# Waits for each stage that has been started, and prints its output.
+finish() {
+  local job
+  for job in "${running[@]}"; do
+    echo "== ${job#* }"
+    wait "${job% *}" || failed+=("${job#* }")
+    cat "build/stages/${job#* }.out"
   done
-  background=()
-  return $failed
+  running=()
 }
-trap 'finish_background' EXIT
 
-(($#)) || set -- cross style tidy model kernels units programs devices
-for stage; do
-  case $stage in
-    cross | tidy | model | kernels) start_background "$stage" ;;
-    style | units | programs | devices)
-      echo "== $stage (at $SECONDS s)"
-      "$stage"
-      ;;
-    *) echo "no stage named $stage" >&2 && exit 2 ;;
-  esac
-done
-finish_background
+# Each device takes four cores. If that would leave the programs fewer, they take turns.
+run_waiting() {
+  local free stage devices=$(($# - 1))
+  free=($($python -c 'import os; print(*sorted(os.sched_getaffinity(0)))'))
+  for stage; do
+    if ((cores < 8 * devices)); then
+      start "$stage"
+      finish
+    elif [[ $stage != programs ]]; then
+      start "$stage" "$(IFS=, && echo "${free[*]:0:4}")"
+      free=("${free[@]:4}")
+    else
+      start "$stage" "$(IFS=, && echo "${free[*]}")"
+    fi
+  done
+  finish
+}
+
+run_stages() {
+  local stage labs=() timed=()
+  for stage; do
+    [[ " ${computing[*]} ${waiting[*]} " == *" $stage "* ]] ||
+      { echo "no stage named $stage; there are ${computing[*]} ${waiting[*]}" >&2 && exit 2; }
+  done
+  install_packages packaging/cross/packages.txt
+  for stage; do
+    if [[ $stage == programs ]]; then
+      labs+=(programs) timed=("${lab_tests[@]}")
+    elif [[ " ${waiting[*]} " == *" $stage "* ]]; then
+      labs=("$stage" "${labs[@]}")
+    else
+      start "$stage"
+    fi
+  done
+  finish
+  ((${#labs[@]} == 0)) || { prepare_labs "${timed[@]}"; run_waiting "${labs[@]}"; }
+}
+
+choose_subjects() {
+  local subject found
+  lab_tests=()
+  for subject; do
+    found=$(find tests/lab tests/operator -name 'test_*.py' -path "tests/*$subject*" | sort)
+    [[ -n $found ]] || { echo "no lab test has '$subject' in its file's name" >&2 && exit 2; }
+    lab_tests+=($found)
+  done
+}
+
+case ${1:-} in
+  quick)
+    since=$(git merge-base HEAD "${2:-main}")
+    install_packages
+    for stage in style judges plain_units tidy_changed; do
+      start "$stage"
+    done
+    finish
+    ;;
+  lab)
+    if (($# == 1)); then
+      find tests/lab tests/operator -name 'test_*.py' -printf '%f\n' | sed 's/^test_//; s/\.py$//' |
+        sort | xargs | fold -s
+      exit
+    fi
+    choose_subjects "${@:2}"
+    prepare_labs "${lab_tests[@]}"
+    programs || (($? == 5))
+    ;;
+  *)
+    export REFRACT_GUIDED=${REFRACT_GUIDED-1}
+    (($#)) || set -- "${computing[@]}" "${waiting[@]}"
+    run_stages ${@/#devices/windows arm64}
+    ;;
+esac
+((${#failed[@]} == 0)) || { echo "== failed: ${failed[*]}" && exit 1; }
 echo "== passed in $SECONDS s"

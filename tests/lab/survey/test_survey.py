@@ -13,8 +13,6 @@ from lab import fleet
 from lab.runtime import BIN, ROOT, wait_until
 from surveying import QUICK, Operator, closed_to_robots
 
-pytestmark = pytest.mark.long
-
 
 def test_a_file_of_names_is_listed_and_a_bad_one_is_named(first_survey):
     operator, said = first_survey

@@ -11,8 +11,6 @@ import pytest
 from lab.runtime import BIN
 from surveying import QUICK, Operator
 
-pytestmark = pytest.mark.long
-
 
 @pytest.mark.parametrize("status", [429, 503])
 def test_a_sites_refusal_of_the_crawler_does_not_unlist_it(operator, tmp_path, status):

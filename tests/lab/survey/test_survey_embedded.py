@@ -3,11 +3,7 @@
 import json
 from pathlib import Path
 
-import pytest
-
 from surveying import QUICK, Operator, closed_to_robots
-
-pytestmark = pytest.mark.long
 
 
 def embed(operator: Operator) -> tuple[str, str]:

@@ -9,8 +9,6 @@ from lab import links, wiring
 from lab.runtime import BIN
 from surveying import QUICK, Operator, ipv6_outage
 
-pytestmark = pytest.mark.long
-
 
 def test_a_failed_lookup_is_no_move(operator):
     before, site = operator.listed(), operator.lab.plan.sites[0]

@@ -13,8 +13,6 @@ from lab.capture import Recorder
 from lab.runtime import BIN, in_parallel, wait_until
 from surveying import QUICK, Operator, congestion_control, ipv6_outage
 
-pytestmark = pytest.mark.long
-
 
 @pytest.mark.parametrize("answer", ["drop", "reject with tcp reset"])
 def test_an_outage_is_not_taken_for_the_servers_timeout(operator, tmp_path, answer):

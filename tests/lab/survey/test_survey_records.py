@@ -15,8 +15,6 @@ import pytest
 from lab.runtime import BIN, wait_until
 from surveying import QUICK, Operator, closed_to_robots, congestion_control
 
-pytestmark = pytest.mark.long
-
 
 def amend(operator: Operator, name: str, **fields: Any) -> dict[str, Any]:
     file = operator.folder / f"surveys/{name}.json"
