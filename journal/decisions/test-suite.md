@@ -33,3 +33,21 @@ All lay between 9f973d2 and 25a89be.
 
 **Wine that does not start.** A client under Wine once ended at its start without a word. Of 8,000 starts with Wine's errors shown, one ended so, with "failed to map the shared user data".
 Debian's `wine64` has no preloader to reserve that fixed address, so a heap that is placed at random can take it. Wine now runs under `setarch -R`. That this was the lab's failure is likely, not proved.
+
+## Tests that could not fail
+
+Ten expected failures were not strict, and so passed whether or not their bug showed. Sixteen seeds of the simulator guarded fixed bugs, but any change of timing moves a seed off its fault.
+
+| Test | What became of it |
+|---|---|
+| Bugs 14 and 407 in a lab; 13, 1422, 1428 and 1763 by seeds; 38 in a lab | Removed. Each has a strict test that stages its cause in virtual time |
+| Bug 540 | Strict. Eight runs with four users missed it in one campaign of four. With twelve users on two taps, five campaigns had 35 to 73 such flows each |
+| Bug 152 | Strict. It would pass only if all twelve streams were whole in time, and on average they get under half way |
+| Bug 34 | Removed. It timed the machine, which is `./run bench tap`'s job |
+| Fourteen of the seeds | Removed. The file of each one's bug names the tests that stage it |
+| Seeds 5000233 and 5000680 | Kept, since their causes are not known |
+
+## Stages side by side
+
+CI built the release, then the sanitizer build, and then ran its stages mostly in turn, in 38 minutes. Now all that only computes runs at once, and then the labs beside Wine and QEMU.
+Compilers and labs still never overlap: on a virtual machine, full load made the host withhold up to 61% of the time, which no priority inside the machine can prevent.

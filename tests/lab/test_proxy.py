@@ -399,7 +399,12 @@ def test_rubbish_gets_an_answer_and_a_line_in_the_log(lab: Lab) -> None:
 
 def test_a_killed_client_is_a_reset_and_no_end(lab: Lab, server: socket.socket) -> None:
     app, _ = socks(lab, "blocked.example", PORT)
-    faults.restart(lab, lab.plan.clients[0])
+    # Wine never closes a socket whose program is killed in the middle of sending on it. A greeting
+    # on another connection shows that the reply's call has returned.
+    with dial(lab) as other:
+        other.sendall(b"\5\1\0")
+        assert other.recv(1) == b"\5"
+        faults.restart(lab, lab.plan.clients[0])
     with app, pytest.raises(ConnectionResetError):
         app.recv(1)
 

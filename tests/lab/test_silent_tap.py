@@ -49,17 +49,6 @@ def test_nothing_is_taken_over_while_a_tap_is_cut_off_and_streams_outlive_that(
     assert outage.counts["fallbacks"] > 0 and outage.counts["handoffs"] > 20
 
 
-# These two are not strict: the cut falls into such a flow's handshake only now and then.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 407: the tap holds its watch")
-def test_no_plain_flow_hangs_at_the_tap_that_is_cut_off(outage: Verdict) -> None:
-    assert outage.cases[f"bug {held_watches.MISSED_RELEASE}"] == []
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 14: its claim stays open")
-def test_no_plain_flow_hangs_whose_gate_is_cut_off(outage: Verdict) -> None:
-    assert outage.cases[f"bug {held_watches.OPEN_CLAIM}"] == []
-
-
 def test_status_names_a_dead_tap_and_the_command_that_ends_the_wait() -> None:
     def advice() -> dict[str, bool]:
         nodes = json.loads(ctl(lab, "status", "--json"))["nodes"]

@@ -10,7 +10,7 @@ from lab.runtime import in_parallel
 SLOW = Link(40, 1, mbit_s=0.128, buffer_ms=1000)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
+@pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="bug 152: bytes that are sent twice often take a stream past 100 s")
 def test_streams_arrive_and_none_is_silent_for_a_minute(monkeypatch):
     with session.running("throttled", Options(taps=1, relays=1)) as lab:

@@ -2,9 +2,8 @@
 
 import pytest
 
-from bench.sim import CORE_FAULTS, TIMING_FAULTS, section, simulate
+from bench.sim import section, simulate
 
-CLOCKS = ("--faults", TIMING_FAULTS, "--drift", 0.0002)
 SKIPPED = "headers: refracted flows that skipped IP IDs"
 RELABELLED = "headers: refracted flows that changed their flow label"
 
@@ -56,51 +55,20 @@ def test_no_handoff_leaves_a_gap_on_a_lossy_backplane():
     assert [kind for kind in section(counts, "violation") if "gap" in kind] == []
 
 
-@pytest.mark.parametrize(("seed", "flags", "failure"), [
-    (851888000568, (), "left a gap"),
-    (3719000651, (), "an untagged packet"),
-    (5000233, (), "with no cause"),
-    (5000680, (), "drew no reset"),
-    (741762, CLOCKS, "drew no reset"),
-    (741840, CLOCKS, "with no cause"),
-    (742057, CLOCKS, "with no cause"),
-    (6000066, CLOCKS, "a timestamp"),
-    (6000074, CLOCKS, "sooner than"),
-    (6000136, CLOCKS, "left a gap"),
-    (6000166, CLOCKS, "answers no segment"),
-    (6000267, CLOCKS, "sooner than"),
-    (6000373, CLOCKS, "answers no segment"),
-    (6000419, CLOCKS, "the decoy was heard"),
-    (6000515, CLOCKS, "sooner than"),
-    (959110000348, CLOCKS, "left a gap"),
-])
-def test_a_seed_does_not_fail_as_it_once_did(seed, flags, failure):
-    """Any change of timing moves a seed off its fault, so other tests stage each of these."""
-    counts = simulate("--seed", seed, *flags)
+@pytest.mark.parametrize(("seed", "failure"), [(5000233, "with no cause"),
+                                               (5000680, "drew no reset")])
+def test_a_seed_does_not_fail_as_it_once_did(seed, failure):
+    """Their causes are unknown, and so cannot be staged."""
+    counts = simulate("--seed", seed)
     assert counts["handoffs"] > 0
     assert [kind for kind in counts if failure in kind] == []
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="bugs 13, 540, 1422, 1428 and 1763, while their seeds meet them")
-@pytest.mark.parametrize(("seed", "flags", "failure"), [
-    (498487000023, (), "held-watch"),
-    (959110000445, (), "held-watch"),
-    (959110000616, ("--lone",), "bug 1422"),
-    (498487000293, CLOCKS, "after a successor's abort"),
-    (959110000692, ("--faults", CORE_FAULTS), "died without cause"),
-    (959110000007, ("--faults", TIMING_FAULTS, "--recover"), "drew no reset"),
-])
-def test_a_seed_does_not_show_its_open_bug(seed, flags, failure):
-    counts = simulate("--seed", seed, *flags)
-    if not counts.get("handoffs"):
-        pytest.fail("the run had no handoffs")
-    assert [kind for kind in counts if failure in kind] == []
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 540, which only some runs show")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 540")
 def test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off():
-    found = section(campaign("none", "--outage", "long-cut-tap", busy=36, runs=4), "violation")
+    """With so many users on two taps, some flow is always under way when the cut begins."""
+    found = section(campaign("none", "--outage", "long-cut-tap", "--users", 12, "--taps", 2,
+                             busy=36, runs=4), "violation")
     waited = found.pop("P2 a refracted flow died without cause", 0)
     if found:
         pytest.fail(f"not of this bug: {found}")

@@ -9,4 +9,4 @@
 **Partly fixed** with [bug 15](0015-queues-depose-living-relays.md): a tap now waits longer for a relay whose answers have lately been late. That file also shows why the first such delay cannot be told from a death.
 Stopping the whole backplane for half a second, four times under load, moved no flow. Links that are late unevenly do, in `QueuedRelay.KeepsItsFlowsThroughASuddenBurst`.
 
-**Test.** That one is a strict expected failure. `test_no_flow_changes_hands_when_the_whole_backplane_is_late` in `tests/lab/test_lateness.py` is the first experiment. It **has not shown the bug**, so its mark is not strict.
+**Test.** That one is a strict expected failure. A lab test that made the first experiment never showed the bug, and was removed.
