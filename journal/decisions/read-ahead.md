@@ -23,4 +23,30 @@ The limit follows the best rate of half a second, not the mean, which falls with
 
 **Not built.** The client's meter takes a slow link for 60 Mbit/s at first. Told about the true rate of 4 Mbit/s, the model's pages took 5% longer for 6 to 7% less wire and 28% more flows. Bugs 68, 152 and 301 are unchanged.
 
-**Test.** `StuckStreams.TheRelayReadsAheadOnlyAsFarAsTheLinkIsFast`.
+## The second design: start narrow, and never pause
+
+That design [cut slow users' downloads](../bugs/fixed/3106-slow-downloads-were-cut.md). Its wrong rule was to read at full speed first and to shrink afterwards.
+The first burst taught both kernels a high rate, and each shrinking then stopped the reading until the excess had drained.
+
+| Five downloads on 3 Mbit/s with 2% loss, one run each | In the relay's kernel | The server's send buffer | Given up by nginx |
+|---|---|---|---|
+| Shrink afterwards | 0.8 to 8.2 MB, behind a limit of 0.26 | 2.4 to 4.2 MB | 5 of 5 |
+| Both rules below | 0.16 MB | 0.3 to 1.1 MB | 0 of 5 |
+
+1. **The window starts at 128 KB, and only grows.** It is handed back to the kernel's tuning (`SO_BUF_LOCK`) once the user keeps up with the destination at a rate that needs half of it. So the wrong guess above had a second half: `SO_RCVBUF` need not end the tuning for good.
+   A destination 280 ms away then filled a link of 20 Mbit/s as a near one did: 18.9 against 18.8 Mbit/s.
+2. **A stream may always replace what it has sent, up to 25 KB a second,** while the tunnel is within its budget. Without this, a limit that falls from 2 MB to 512 KB stops a stream of 35 KB a second for 43 s, and a share that falls as others start does so for longer.
+
+The two were not run apart on the real programs. Each has a test that fails without it.
+
+| What lost, on paper | Why |
+|---|---|
+| Only never to pause | A send buffer of 4 MB needs 23 KB a second, which ten downloads on that link do not get |
+| To pace the first reads | A page's large answer would be known a second later |
+| To size the window wholly by the rate | `SO_RCVBUF` stops at `rmem_max`, which is 208 KB on Debian 12 |
+| To narrow a wide window again | That is the pause |
+
+**Cost.** Until the first half second of a stream has been measured, a destination sends 128 to 160 KB a round trip. By calculation an answer of 1 MB takes two or three round trips more: 40 ms from a near server, and 0.3 s from one 100 ms away.
+A stream that was once fast and far keeps its large buffers, so a seek after the link has slowed waits behind them.
+
+**Tests.** `StuckStreams.TheRelayReadsAheadOnlyAsFarAsTheLinkIsFast`, `.SlowDownloadsAreReadWithoutAPause`, `Download.*` and `TcpSocketTest.ItsWindowStaysNarrow*`.

@@ -132,6 +132,31 @@ TEST_F(TcpSocketTest, CountsWhatWaitsToBeRead) {
   EXPECT_EQ(ours->backlog(), 7);
 }
 
+TEST_F(TcpSocketTest, ItsWindowStaysNarrowUntilItsReadersRateNeedsMore) {
+  establish();
+  Bytes room(1 << 20);
+  const auto held_after_a_burst = [&] {
+    for (size_t taken = 0; taken < 20 << 20; poller.drain()) {
+      send(theirs.get(), room.data(), room.size(), MSG_DONTWAIT);
+      taken += ours->read(room);
+    }
+    while (send(theirs.get(), room.data(), room.size(), MSG_DONTWAIT) > 0) {
+    }
+    EXPECT_TRUE(poll_until(poller, [&] {
+      tcp_info info{};
+      socklen_t size = sizeof info;
+      getsockopt(theirs.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+      return info.tcpi_backoff > 0;
+    }));
+    return ours->backlog();
+  };
+  ours->widen_for(1000);
+  const size_t narrow = held_after_a_burst();
+  EXPECT_LT(narrow, 330'000);
+  ours->widen_for(size_t{1} << 36);
+  EXPECT_GT(held_after_a_burst(), narrow);
+}
+
 TEST_F(TcpSocketTest, ResetsUnlessClosed) {
   establish();
   ours.reset();

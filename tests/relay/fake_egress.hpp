@@ -19,8 +19,8 @@ class FakeEgress final : public Egress {
     Bytes received;
     size_t room = SIZE_MAX;
     Bytes unread;
-    // The relay's limit on that.
-    size_t window = SIZE_MAX;
+    // The highest that the relay has asked a window for.
+    size_t rate = 0;
     // Of `received`, what is still in the relay's kernel.
     size_t undelivered = 0;
     bool sent_fin = false;
@@ -148,7 +148,7 @@ class FakeEgress final : public Egress {
     [[nodiscard]] size_t undelivered() const override { return peer.undelivered; }
     [[nodiscard]] size_t backlog() const override { return peer.unread.size(); }
 
-    void limit_window(size_t bytes) override { peer.window = bytes; }
+    void widen_for(size_t rate) override { peer.rate = std::max(peer.rate, rate); }
     [[nodiscard]] bool is_seldom_asked() const override { return peer.is_seldom_asked; }
     [[nodiscard]] bool lacks_only_the_fin() const override { return peer.lacks_only_the_fin; }
     std::optional<Instant> ask_for_life(Instant now) override {

@@ -8,8 +8,8 @@ namespace {
 struct WaitingDownload : SessionTest {
   // As measured with nginx on Linux: what the relay's kernel holds, and what must be read in each
   // minute for the server to go on.
-  static constexpr size_t kBacklog = 80'000;
-  static constexpr size_t kEnough = 220'000;
+  static constexpr size_t kBacklog = 160'000;
+  static constexpr size_t kEnough = 370'000;
 
   WaitingDownload() {
     for (; !context.seats.review(2, now); now += 10ms) {
@@ -67,21 +67,30 @@ TEST_F(WaitingDownload, ItsServerIsReadOnHoweverLongTheLineIs) {
   KNOWN_BUG(1530, { EXPECT_GT(read_in_a_minute(), kEnough); });
 }
 
-// The answer to a seek comes behind all that the relay and its kernel have taken.
-TEST_F(SessionTest, ASeekEarlyInAVideoOnASlowLinkIsAnsweredInTenSeconds) {
-  constexpr size_t kTunedBuffer = 2'700'000;
+// An endless download from a near server, whose window is narrow.
+struct Download : SessionTest {
+  static constexpr size_t kBacklog = 256'000;
+
+  void carry(int records, Duration span) {
+    for (size_t before = SIZE_MAX; before != sent;) {
+      before = std::exchange(sent, sent + kBacklog - server.unread.size());
+      server.unread.resize(kBacklog);
+      server.listener->handle_socket(now);
+      swap_records(100);
+    }
+    exchange(records);
+    arrived += read().size();
+    now += span;
+  }
+  void carry_at_3_megabits() { carry(8, 333ms); }
+
   FakeEgress::Peer& server = connect();
   size_t sent = 0;
   size_t arrived = 0;
-  const auto carry_at_3_megabits = [&] {
-    const size_t held = std::max(server.unread.size(), std::min(server.window, kTunedBuffer));
-    sent += held - server.unread.size();
-    server.unread.resize(held);
-    server.listener->handle_socket(now);
-    exchange(8);
-    arrived += read().size();
-    now += 333ms;
-  };
+};
+
+// The answer to a seek comes behind all that the relay and its kernel have taken.
+TEST_F(Download, ASeekEarlyInAVideoOnASlowLinkIsAnsweredInTenSeconds) {
   for (const Instant end = now + 1s; now < end;) {
     carry_at_3_megabits();
   }
@@ -89,8 +98,18 @@ TEST_F(SessionTest, ASeekEarlyInAVideoOnASlowLinkIsAnsweredInTenSeconds) {
   for (const size_t stale = sent; arrived <= stale && now < sought + 1min;) {
     carry_at_3_megabits();
   }
-  ASSERT_LT((now - sought) / 1s, 20);
-  KNOWN_BUG(1524, { EXPECT_LT((now - sought) / 1ms, 10'000); });
+  EXPECT_LT((now - sought) / 1ms, 10'000);
+  EXPECT_EQ(server.rate, 0) << "its window stays narrow";
+}
+
+TEST_F(Download, AUserWhoKeepsUpAsksForAWiderWindow) {
+  for (const Instant end = now + 2s; now < end; now += 250ms) {
+    server.unread.resize(100'000);
+    server.listener->handle_socket(now);
+    exchange(8);
+    ASSERT_EQ(read().size(), 100'000);
+  }
+  EXPECT_NEAR(server.rate, 400'000, 20'000);
 }
 
 }  // namespace

@@ -541,6 +541,32 @@ TEST_F(StuckStreams, TheRelayReadsAheadOnlyAsFarAsTheLinkIsFast) {
   EXPECT_GT(pair_.relay->buffered(), 4'000'000);
 }
 
+// The first one's limit falls once its rate is known, and its share once the others start.
+TEST_F(StuckStreams, SlowDownloadsAreReadWithoutAPause) {
+  std::map<StreamId, size_t> written{{open(), 0}};
+  Instant now{1h};
+  for (int period = 0; period < 12; ++period) {
+    for (const Instant end = now + 10s; now < end; now += 80ms) {
+      for (auto& [id, count] : written) {
+        while (const size_t room = pair_.relay->writable(id)) {
+          pair_.relay->write(id, Bytes(room));
+          count += room;
+        }
+        read_all(*pair_.client, id);
+      }
+      flow_->down.carry(period < 2 ? 2500 : 16'000, now);
+      flow_->up.carry(100, now);
+    }
+    for (auto& [id, count] : written) {
+      ASSERT_GT(std::exchange(count, 0), 100'000) << "stream " << id << ", period " << period;
+    }
+    while (period == 1 && written.size() < 10) {
+      written[open()] = 0;
+    }
+  }
+  EXPECT_LE(pair_.relay->buffered(), 8 << 20);
+}
+
 TEST(TunnelViolation, BreaksTheTunnel) {
   using Type = Frame::Type;
   const std::vector<std::pair<const char*, std::vector<Frame>>> cases{

@@ -5,6 +5,7 @@
 **How it shows.** At 3 Mbit/s a seek waits up to 12 s behind what the relay has [read ahead](../../decisions/read-ahead.md). A [throttled decoy](../../decisions/decoy-rates.md) is not avoided if the only other is slow. When all decoys in use leave the taps, a page can wait over 10 s.
 
 **Cause of the seek's wait, by reading.** Until a stream's rate is known the relay reads 2 MB ahead, and leaves its socket's buffer to the kernel, which was seen to hold 2.7 MB. That is 12.5 s at 3 Mbit/s.
-To limit the buffer from the start would end the kernel's tuning for fast streams too, so it was not built.
 
-**Test.** `SessionTest.ASeekEarlyInAVideo*` is expected to fail. A change of decoy has none.
+**Eased.** The socket's buffer now [starts narrow](../../decisions/read-ahead.md#the-second-design-start-narrow-and-never-pause), so it holds 0.16 MB, and a near server's own buffer at most 1.1 MB in place of 4. The first 2 MB are still read ahead. A seek was not timed again on the real programs.
+
+**Test.** `Download.ASeekEarlyInAVideo*` now passes, with a model of the narrow buffer. A change of decoy has none.

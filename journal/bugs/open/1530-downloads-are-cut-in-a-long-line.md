@@ -16,4 +16,8 @@ In two further runs no download was cut. In the second the server's sockets were
 **What stays.** The memory lasts about eight minutes for one stream that has had no turn, and by calculation two for one that has. It lasted 80 s on that relay. No buffer can outlast a line that has no bound.
 To give each waiting download its 4 to 25 KB a second would, by calculation, take more than the whole relay in the `crisis` of docs/overload.md. That was not built.
 
+**Since [bug 3106](../fixed/3106-slow-downloads-were-cut.md).** A turn no longer grows a near server's send buffer beyond about 1.1 MB, and the relay's kernel holds 160 KB. So a waiting stream reads a quarter of that every 5 s, and by calculation its memory lasts eight minutes whether or not it has had a turn. A stream whose window was widened still has two.
+
+**Why no fix is possible.** A server needs bytes to be read, the line gives them no way out, and memory is finite. The program gets an error, never a short file as a whole one. A resumed request could mend it, but the relay sees only TLS.
+
 **Tests.** `WaitingDownload.*`. `.ItsServerIsReadOnHoweverLongTheLineIs` is expected to fail.

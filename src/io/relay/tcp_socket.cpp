@@ -23,6 +23,8 @@ static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
 constexpr size_t kMostSourcesTried = 3;
 // With 10 s between them, a host that answers none has gone after the usual three minutes.
 constexpr int kSecondsBeforeProbes = 10, kProbes = 17;
+// Enough for 70 Mbit/s from a destination that is 15 ms away.
+constexpr int kNarrowWindow = 128 << 10;
 
 // Finds a connection that a NAT has turned back. Its source is then our address, the dialled one,
 // or that of the router which masquerades it.
@@ -56,7 +58,10 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
         listener_(listener),
         socket_(std::move(socket)),
         to_(to),
-        router_(router) {}
+        router_(router) {
+    // Only now that the SYN has left, whose window scale must allow for widening.
+    set_option(SOL_SOCKET, SO_RCVBUF, kNarrowWindow);
+  }
   ~TcpSocket() override { poller_.forget(fd()); }
 
   bool watch() {
@@ -64,15 +69,24 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   }
 
   [[nodiscard]] State state() const override { return state_; }
-  void limit_window(size_t bytes) override {
-    const auto limit = static_cast<int>(bytes);
-    setsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &limit, sizeof limit);
+  void widen_for(size_t rate) override {
+    if (rate <= rate_) {
+      return;
+    }
+    rate_ = rate;
+    if (rate * read_info().tcpi_rtt / 1'000'000 >= kNarrowWindow / 2) {
+      rate_ = SIZE_MAX;
+      // The kernel's tuning takes over once it sees more arrive in a round trip than before.
+      set_option(SOL_SOCKET, SO_RCVBUF, 4 * kNarrowWindow);
+      set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, 4 * kNarrowWindow);
+      set_option(SOL_SOCKET, SO_BUF_LOCK, 0);
+    }
   }
   // A segment with data may be a repeat, from a destination that no longer hears us.
   std::optional<Instant> ask_for_life(Instant now) override {
     if (segments_ == 0) {
-      setsockopt(fd(), IPPROTO_TCP, TCP_KEEPCNT, &kProbes, sizeof(int));
-      setsockopt(fd(), IPPROTO_TCP, TCP_KEEPIDLE, &kSecondsBeforeProbes, sizeof(int));
+      set_option(IPPROTO_TCP, TCP_KEEPCNT, kProbes);
+      set_option(IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBeforeProbes);
     }
     const tcp_info info = read_info();
     const bool any_came = std::exchange(segments_, info.tcpi_segs_in) != info.tcpi_segs_in;
@@ -98,6 +112,10 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   }
 
  private:
+  void set_option(int level, int name, int value) {
+    setsockopt(fd(), level, name, &value, sizeof value);
+  }
+
   [[nodiscard]] tcp_info read_info() const {
     tcp_info info{};
     socklen_t size = sizeof info;
@@ -129,6 +147,8 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   Endpoint to_;
   std::optional<IpAddress> router_;
   State state_ = State::kConnecting;
+  // The highest that widen_for() has weighed. SIZE_MAX once the window is wide.
+  size_t rate_ = 0;
   // Received, as of the last ask_for_life().
   uint32_t segments_ = 0;
   uint32_t data_segments_ = 0;

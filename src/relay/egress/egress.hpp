@@ -30,8 +30,10 @@ class Socket : public virtual tunnel::Connection {
   };
 
   [[nodiscard]] virtual State state() const = 0;
-  // Lets the destination send no more than this ahead of read().
-  virtual void limit_window(size_t /*bytes*/) {}
+  // Its receive window is narrow until a reader of so many bytes a second needs a wider one. A
+  // server's send buffer grows with the window, and the server gives up a reader that has not taken
+  // a third of that buffer in a minute.
+  virtual void widen_for(size_t /*rate*/) {}
   // From now on, asks the destination's TCP for a sign of life after every 10 s of quiet. Returns
   // when it last gave one, if that was since the last call.
   virtual std::optional<Instant> ask_for_life(Instant /*now*/) { return std::nullopt; }

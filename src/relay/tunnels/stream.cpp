@@ -8,11 +8,10 @@ namespace {
 using tunnel::Ending;
 
 constexpr size_t kLongestTurn = 64 << 10;
-constexpr size_t kFastWindow = 512 << 10;
 constexpr size_t kMostAssociations = 64;
 constexpr Duration kLookAtVerdict = 20ms;
 // A server gives up a reader that has not taken a third of its send buffer in a minute. That buffer
-// grows with ours, up to 4 MB. So a stream that waits for its turn takes half of ours this often.
+// grows with ours, up to 4 MB. So a stream that waits its turn takes a quarter of ours this often.
 constexpr Duration kSipInterval = 5s;
 constexpr size_t kLargestSip = 160 << 10;
 
@@ -250,11 +249,7 @@ size_t Stream::download(size_t most, Instant now) {
   if (room == 0) {
     return 0;
   }
-  // The kernel would hold megabytes more. A fast stream's buffer is left to its own tuning.
-  const size_t window = tunnel_.read_ahead(id_).limit() / 4;
-  if ((window < kFastWindow || window_ > 0) && std::exchange(window_, window) != window) {
-    socket_->limit_window(window);
-  }
+  socket_->widen_for(tunnel_.read_ahead(id_).starved_rate());
   const size_t count =
       tunnel_.write(id_, room, [&](auto rooms) { return socket_->scatter(rooms); });
   if (socket_->readable()) {
@@ -271,7 +266,7 @@ void Stream::sip(Instant now) {
   }
   if (now >= next_sip_) {
     next_sip_ = kNever;
-    if (const size_t size = std::min(socket_->backlog() / 2, kLargestSip);
+    if (const size_t size = std::min(socket_->backlog() / 4, kLargestSip);
         size > 0 && !tunnel_.is_sealed(id_) && session_.may_overdraw(size)) {
       context_.stats.useful_bytes +=
           tunnel_.write(id_, size, [&](auto rooms) { return socket_->scatter(rooms); });

@@ -70,8 +70,6 @@ class Stream final : private Socket::Listener, private Timed {
   tunnel::StreamEnd end_;
   // With this, the stream has left the tunnel, and `id_` means nothing there.
   std::unique_ptr<Leftover> leftover_;
-  // Of the socket, once that has been limited.
-  size_t window_ = 0;
   Instant next_sip_ = kNever;
   // A count that moves with what its destination takes, as of has_stalled(). Empty until then.
   std::optional<uint64_t> delivered_;
