@@ -43,9 +43,9 @@ class Settings {
   // Null if there is none.
   [[nodiscard]] const crypto::Key* station_key(uint8_t id) const;
   // All shards add to these, and new settings start with none. The first are flows that asked for a
-  // key, profile or decoy that is lacking, the second dials for which no port was left.
+  // key, profile or decoy that is lacking, the second dials that are left to other relays.
   [[nodiscard]] Misses& misses() const { return misses_; }
-  [[nodiscard]] Misses& portless_dials() const { return portless_dials_; }
+  [[nodiscard]] Misses& moved_dials() const { return moved_dials_; }
   [[nodiscard]] WayNews& news_of(Way way) const { return news_[static_cast<size_t>(way)]; }
   // When the operator last asked whether the way out works.
   [[nodiscard]] std::atomic<Instant>& last_trial() const { return last_trial_; }
@@ -64,7 +64,7 @@ class Settings {
   uint64_t bundle_serial_ = 0;
   uint64_t bundle_digest_ = 0;
   mutable Misses misses_;
-  mutable Misses portless_dials_;
+  mutable Misses moved_dials_;
   mutable std::array<WayNews, 3> news_;
   mutable std::atomic<Instant> last_trial_ = Instant::min();
   mutable std::atomic<Instant> last_success_ = Instant::min();

@@ -10,7 +10,7 @@ using tunnel::Ending;
 TEST_F(SessionTest, DialsWithNoPortShowBesideTheMissesThatEveryRelayHas) {
   context.settings->misses().add(12, now);
   const uint32_t of_a_sound_relay = misses();
-  context.settings->portless_dials().add(50, now);
+  context.settings->moved_dials().add(50, now);
   EXPECT_EQ(misses(), of_a_sound_relay + 2) << "more would favour a relay that is out of date";
 }
 

@@ -1,8 +1,8 @@
 #include "relay/egress/uplink.hpp"
 
 #include <map>
+#include <ranges>
 
-#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -274,16 +274,15 @@ TEST_F(UplinkTest, ANewAssociationGoesElsewhereThoughNobodyHasDialled) {
   EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
 }
 
-TEST_F(UplinkTest, AnOpenAssociationEndsWithTheWayOut) {
+TEST_F(UplinkTest, AnOpenAssociationWaitsForTheWayOut) {
   decoys_answer = true;
   associate();
   ASSERT_TRUE(was_confirmed());
   run_for(2min);
   decoys_answer = false;
-  run_for(20s);
+  run_for(5min);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
   EXPECT_EQ(client->ending(id), std::nullopt);
-  run_for(27s);
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
 }
 
 TEST_F(UplinkTest, ALookupThatWasLostInABlipIsNotBlamedOnTheSite) {
@@ -406,6 +405,15 @@ struct TwoFamilies : UplinkTest {
     return Ending::kReset;
   }
 
+  // What the program hears, whose client tries again if it is sent away and finds no other relay.
+  std::optional<Ending> dial_closed_port(const std::string& host) {
+    if (dial(host, kClosedPort) == Ending::kTunnelLost) {
+      come_back();
+      return dial(host, kClosedPort);
+    }
+    return client->ending(id);
+  }
+
   void start_chat() {
     chat = &connect();
     run_for(2s);
@@ -435,7 +443,7 @@ TEST_F(TwoFamilies, AStreamHearsThatItsOwnFamilyIsCutOff) {
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }
 
-TEST_F(TwoFamilies, SoDoesAnAssociationAndTheNextGoesElsewhere) {
+TEST_F(TwoFamilies, AnAssociationWaitsForItsFamilyAndTheNextGoesElsewhere) {
   const auto call = [&](const char* peer) {
     id = client->open(tunnel::Destination::association()).value();
     run_for(1s);
@@ -446,7 +454,7 @@ TEST_F(TwoFamilies, SoDoesAnAssociationAndTheNextGoesElsewhere) {
   call("198.18.0.1");
   ipv4 = kConnecting;
   run_for(50s);
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(client->ending(id), std::nullopt);
   EXPECT_EQ(client->ending(other), std::nullopt);
   associate();
   EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
@@ -534,7 +542,7 @@ TEST_F(TwoFamilies, SoItIsIfTheDecoysRejectARelayThatCarriesBytes) {
   for (const char* decoy : {"198.18.4.1", "2001:db8:4::1"}) {
     bans[address(decoy)] = kRefused;
     for (int count = 0; count < 4; ++count) {
-      ASSERT_EQ(dial("198.18.0.1", kClosedPort), Ending::kRefused) << decoy;
+      ASSERT_EQ(dial_closed_port("198.18.0.1"), Ending::kRefused) << decoy;
     }
     EXPECT_EQ(context.uplink.outage(), Outage::kNone);
   }
@@ -543,9 +551,14 @@ TEST_F(TwoFamilies, SoItIsIfTheDecoysRejectARelayThatCarriesBytes) {
 TEST_F(TwoFamilies, AndHoweverManySitesRefuse) {
   start_chat();
   bans[address("198.18.4.1")] = kRefused;
-  dial("198.18.0.1", kClosedPort);
-  dial("198.18.0.2", kClosedPort);
-  KNOWN_BUG(1940, { EXPECT_EQ(dial("198.18.0.3", kClosedPort), Ending::kRefused); });
+  for (const char* site : {"198.18.0.1", "198.18.0.2", "198.18.0.3", "198.18.0.4"}) {
+    EXPECT_EQ(dial_closed_port(site), Ending::kRefused) << site;
+  }
+}
+
+TEST_F(TwoFamilies, AndThoughNoBytesArrive) {
+  bans[address("198.18.4.1")] = bans[address("2001:db8:4::1")] = kRefused;
+  EXPECT_EQ(dial_closed_port("198.18.0.1"), Ending::kRefused);
 }
 
 TEST_F(TwoFamilies, AFirewallThatRejectsOnlyNewConnectionsIsFoundOut) {
@@ -560,7 +573,8 @@ TEST_F(TwoFamilies, AFirewallThatRejectsOnlyNewConnectionsIsFoundOut) {
 TEST_F(TwoFamilies, EvenByItsFirstDial) {
   start_chat();
   ipv4 = ipv6 = kRefused;
-  KNOWN_BUG(1473, { EXPECT_EQ(dial("198.18.0.1"), Ending::kTunnelLost); });
+  EXPECT_EQ(dial("198.18.0.1"), Ending::kTunnelLost);
+  EXPECT_GE(misses(), 2) << "or taps could send its user straight back";
 }
 
 TEST_F(TwoFamilies, ABanInOneFamilyEndsNoAssociationThatOnlySends) {
@@ -571,7 +585,7 @@ TEST_F(TwoFamilies, ABanInOneFamilyEndsNoAssociationThatOnlySends) {
   for (int second = 0; second < 60 && !client->ending(id); ++second, run_for(1s)) {
     client->send_datagram(id, {"198.18.0.1", 514}, Bytes(10), now);
   }
-  KNOWN_BUG(1941, { EXPECT_EQ(client->ending(id), std::nullopt); });
+  EXPECT_EQ(client->ending(id), std::nullopt);
 }
 
 TEST_F(UplinkTest, SoItIsIfTheDecoysAreSilent) {
@@ -607,7 +621,20 @@ TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {
   EXPECT_EQ(ask_for_a_name(), Ending::kTunnelLost) << "there may be one by now";
 }
 
-TEST_F(UplinkTest, AnAssociationThatNeedsADeadResolverGoesElsewhere) {
+TEST_F(UplinkTest, ANameFromTheHostsFileHidesNoDeadResolver) {
+  decoys_answer = true;
+  const tunnel::StreamId sound = client->open({"site.example", 443}).value();
+  for (int second = 0; second < 25 && !client->ending(sound); ++second, run_for(1s)) {
+    client->open({"localhost", 443});
+    exchange();
+    std::ranges::find(egress.queries | std::views::reverse, "localhost", &FakeEgress::Query::name)
+        ->answer({"127.0.0.1"}, now);
+  }
+  EXPECT_EQ(client->ending(sound), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kResolver);
+}
+
+TEST_F(UplinkTest, AnAssociationThatNeedsADeadResolverWaitsAndTheNextGoesElsewhere) {
   decoys_answer = true;
   associate();
   for (int second = 0; second < 30 && !client->ending(id); ++second) {
@@ -619,7 +646,7 @@ TEST_F(UplinkTest, AnAssociationThatNeedsADeadResolverGoesElsewhere) {
       }
     }
   }
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(client->ending(id), std::nullopt);
   EXPECT_EQ(context.uplink.outage(), Outage::kResolver);
   EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
 }

@@ -61,8 +61,6 @@ class Dialer final : private Lookup::Listener, private Timed {
   }
   // A hash of the host.
   [[nodiscard]] size_t destination() const { return std::hash<std::string>()(host_); }
-  // When the resolver answered, or long ago.
-  [[nodiscard]] Instant resolved_at() const { return resolved_at_; }
   // When the first lookup ended with no answer, or long ago.
   [[nodiscard]] Instant unanswered_at() const { return unanswered_at_; }
   // It has asked the resolver, and has had no answer.

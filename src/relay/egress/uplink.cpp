@@ -25,14 +25,11 @@ constexpr size_t kMostWokenAtOnce = 128;
 constexpr Duration kLongestSilence = 40s;
 // After the verdict, a destination has two keep-alives to show that its stream still works.
 constexpr Duration kLastChance = 20s;
-// After an outage, the resolver may not be asked again for this long.
-constexpr Duration kResolversLag = 2 * kRound;
-// A failed lookup shows a need for the resolver until the verdict on that can be in.
-constexpr Duration kNeedLife = 2 * (kLeastGap + kRound) + kResolversLag;
 // How long a tunnel stays that has come in spite of an outage, of a part or of the whole way out.
 constexpr Duration kMoveAgain = 2min;
 constexpr Duration kMoveAgainIfCutOff = 5s;
 constexpr size_t kSilentDestinations = 3;
+constexpr uint64_t kEnoughToBePassedOver = 3;
 constexpr Duration kLookAtFailure = 20ms;
 constexpr Duration kLookAtSlowDial = 500ms;
 
@@ -73,7 +70,6 @@ void Uplink::note_connection(Way way, Instant asked_at, Instant now) {
 
 State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   const State state = dialer.advance(now);
-  names_.note_answer(dialer.resolved_at());
   if (state == State::kOpen) {
     note_connection(dialer.way(), dialer.tried_at(), now);
     family(dialer.way()).check.note_bytes(now);
@@ -89,13 +85,9 @@ State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   if (verdict == Verdict::kUnknown) {
     return State::kDialing;
   }
-  // The decoys' own refusals may be a ban, until several destinations have failed too.
-  if (state == State::kRefused && connections_.may_be_banned()) {
-    dialer.connect_again(now);
-    return dialer.state();
-  }
   if (connections_.is_dead()) {
-    return connections_.sends_away(tunnel_began, kMoveAgainIfCutOff, now) ? State::kCutOff
+    return connections_.sends_away(tunnel_began, kMoveAgainIfCutOff, now) ? move_on(state, now)
+           : state == State::kRefused                                     ? state
                                                                           : State::kDialing;
   }
   if (verdict == Verdict::kDead) {
@@ -127,7 +119,7 @@ State Uplink::judge_family(Dialer& dialer, Instant tunnel_began, Instant now) {
   Check& check = family(dialer.way()).check;
   const Verdict verdict = judge_dial(check, dialer, now);
   const bool goes_on = dialer.state() == State::kDialing;
-  if (verdict == Verdict::kWorks || (dialer.was_refused_in(check.way()) && check.may_be_banned())) {
+  if (verdict == Verdict::kWorks) {
     // The dial may have failed in an outage that is over by now.
     dialer.connect_again(now);
     return dialer.state();
@@ -135,14 +127,23 @@ State Uplink::judge_family(Dialer& dialer, Instant tunnel_began, Instant now) {
   if (verdict == Verdict::kUnknown || (goes_on && dialer.has_both_families())) {
     return State::kDialing;
   }
-  if (is_cut_off(dialer.way()) && check.sends_away(tunnel_began, kMoveAgain, now)) {
-    return State::kCutOff;
+  const bool was_refused = dialer.was_refused_in(check.way());
+  if ((was_refused || is_cut_off(dialer.way())) &&
+      check.sends_away(tunnel_began, kMoveAgain, now)) {
+    return move_on(dialer.state(), now);
   }
-  return goes_on ? State::kDialing : State::kOwnFailure;
+  return goes_on || was_refused ? dialer.state() : State::kOwnFailure;
 }
 
-bool Uplink::should_move(Instant tunnel_began, Instant now) const {
-  return names_.sends_away(tunnel_began, kMoveAgain, now);
+// Only another relay can tell whether the refusal was the site's, so taps should choose another.
+State Uplink::move_on(State failure, Instant now) {
+  settings_->moved_dials().add(failure == State::kRefused ? kEnoughToBePassedOver : 0, now);
+  return State::kCutOff;
+}
+
+bool Uplink::should_move(Instant tunnel_began, Instant now) {
+  return names_.judge(now - kAnswerLife, now) == Verdict::kDead &&
+         names_.sends_away(tunnel_began, kMoveAgain, now);
 }
 
 Instant Uplink::next_look(const Dialer& dialer, Instant now) {
@@ -218,29 +219,6 @@ void Uplink::Dependant::note_life(Way way, Instant at) {
   heard_at_ = std::max(heard_at_, at);
   uplink_.connections_.note_bytes(at);
   uplink_.family(way).check.note_bytes(at);
-}
-
-void Uplink::Dependant::note_failed_lookup(Instant now) {
-  lookup_failed_at_ = now;
-  wake_(now);
-}
-
-Uplink::Verdict Uplink::Dependant::judge_resolver(Instant now) {
-  Check& names = uplink_.names_;
-  Check& connections = uplink_.connections_;
-  const Instant since = std::min(std::exchange(only_names_fail_since_, kNever), now);
-  const bool needs_it = lookup_failed_at_ > now - kNeedLife && heard_at_ <= now - kAnswerLife;
-  const Verdict verdict = needs_it ? names.judge(lookup_failed_at_, now) : Verdict::kWorks;
-  if (verdict != Verdict::kDead) {
-    return verdict;
-  }
-  // A dead way out silences the resolver too, and is for is_lost() to judge.
-  if (const Verdict way_out = connections.judge(names.dead_since(), now);
-      way_out != Verdict::kWorks && !connections.may_be_banned()) {
-    return way_out == Verdict::kDead ? Verdict::kWorks : Verdict::kUnknown;
-  }
-  only_names_fail_since_ = std::max(since, names.dead_since());
-  return only_names_fail_since_ <= now - kResolversLag ? Verdict::kDead : Verdict::kUnknown;
 }
 
 bool Uplink::Dependant::is_lost(Instant now) const {

@@ -23,6 +23,9 @@ namespace refract::relay {
 // connections go on, and admits no new one. With no bytes only a user can tell a ban from an
 // outage. So no verdict closes a shard: taps choose it last, and it tries for whoever still comes.
 //
+// A refusal that the decoys' own refusals put in doubt is not judged at all. The stream is tried at
+// another relay, and a user who has found none gets the error that the relay got.
+//
 // Quiet raises the same question while streams are open. Their own destinations are asked first,
 // with keep-alives, so a sound relay seldom troubles a decoy, and a ban resets no stream.
 class Uplink {
@@ -41,10 +44,6 @@ class Uplink {
     void set_family(Way family);
     // Its destination was heard from then, in that family.
     void note_life(Way way, Instant at);
-    void note_failed_lookup(Instant now);
-    // On the resolver, if it has failed this one, whose peers are all silent. It is dead only if it
-    // stays silent while the way out works.
-    Verdict judge_resolver(Instant now);
     // Whether it has been woken since the last call.
     bool take_doubt() { return std::exchange(is_doubted_, false); }
     // The way out is dead for it, and has been for longer than a user should wait.
@@ -59,8 +58,6 @@ class Uplink {
     std::list<Dependant*>::iterator place_;
     Instant heard_at_;
     Instant woken_at_;
-    Instant lookup_failed_at_ = Instant::min();
-    Instant only_names_fail_since_ = kNever;
     bool is_doubted_ = false;
   };
 
@@ -80,8 +77,9 @@ class Uplink {
   // who was sent away could try them all in turn.
   void review(Instant now);
 
-  // Whether a tunnel that needs the dead resolver may find a better one elsewhere.
-  [[nodiscard]] bool should_move(Instant tunnel_began, Instant now) const;
+  // For a tunnel whose lookup has failed: whether the resolver is known to be dead, and the tunnel
+  // may find a better one elsewhere. It has the resolver tested.
+  bool should_move(Instant tunnel_began, Instant now);
 
   [[nodiscard]] Outage outage() const;
   // Whether the silence of that family's destinations is the relay's own fault.
@@ -173,6 +171,7 @@ class Uplink {
   void note_connection(Way way, Instant asked_at, Instant now);
   static Verdict judge_dial(Check& check, const Dialer& dialer, Instant now);
   Dialer::State judge_family(Dialer& dialer, Instant tunnel_began, Instant now);
+  Dialer::State move_on(Dialer::State failure, Instant now);
   void review_dependants(Family& family, Instant now);
 
   const std::shared_ptr<const Settings>& settings_;

@@ -114,9 +114,9 @@ uint32_t Admission::rank(const Settings& settings) const {
   const uint64_t tunnels = uint64_t{Load::kAllTunnels} * std::min(places_held(), most) / most;
   // Just enough to lose to a relay with as many misses, since a few users of one destination can
   // make any number.
-  const uint32_t portless = std::min(settings.portless_dials().digits(reviewed_at_), 2U);
+  const uint32_t moved = std::min(settings.moved_dials().digits(reviewed_at_), 2U);
   const uint32_t misses =
-      settings.misses().digits(reviewed_at_) + portless + handicap_of(stats_.outage);
+      settings.misses().digits(reviewed_at_) + moved + handicap_of(stats_.outage);
   // A full backplane does not count. It is most likely full for the other shards too.
   const double share = stats_.outage == Outage::kUplink ? 1 : load(settings);
   const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);

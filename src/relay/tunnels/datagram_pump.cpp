@@ -17,6 +17,7 @@ DatagramPump::DatagramPump(Context& context, Session& session, tunnel::StreamId 
     : Timed(context.timers),
       session_(session),
       id_(id),
+      uplink_(context.uplink),
       way_out_(way_out),
       association_(context.egress, context.policy, claim, *this) {}
 
@@ -26,8 +27,9 @@ void DatagramPump::send(const tunnel::Datagram& datagram, Instant now) {
     association_.send(datagram.peer, datagram.payload, now);
     way_out_.set_family(association_.way());
   }
-  if (association_.take_failed_lookup()) {
-    way_out_.note_failed_lookup(now);
+  // This association waits for the resolver, but its program's next need not.
+  if (association_.take_failed_lookup() && uplink_.should_move(session_.started(), now)) {
+    session_.send_away();
   }
 }
 

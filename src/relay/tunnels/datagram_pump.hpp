@@ -21,6 +21,7 @@ class DatagramPump final : private Socket::Listener, private Timed {
 
   Session& session_;
   tunnel::StreamId id_;
+  Uplink& uplink_;
   Uplink::Dependant& way_out_;
   Association association_;
 };

@@ -194,25 +194,10 @@ void Stream::dial(Instant now) {
 void Stream::tend_association(Instant now) {
   if (tunnel_.ending(id_) || !tunnel_.peek(id_).empty()) {
     close(Ending::kReset);
-  } else if (session_.deserted(now) || context_.egress.is_behind_unnamed_nat() ||
-             (way_out_ && way_out_->is_lost(now))) {
+  } else if (session_.deserted(now) || context_.egress.is_behind_unnamed_nat()) {
     close(Ending::kTunnelLost);
   } else if (!pump_) {
     open_association(now);
-  } else {
-    check_resolver(now);
-  }
-}
-
-// Its program opens another, which must not come to this tunnel.
-void Stream::check_resolver(Instant now) {
-  const Uplink::Verdict verdict = way_out_->judge_resolver(now);
-  if (verdict == Uplink::Verdict::kUnknown) {
-    wake_at(now + kLookAtVerdict);
-  } else if (verdict == Uplink::Verdict::kDead &&
-             context_.uplink.should_move(session_.started(), now)) {
-    session_.send_away();
-    close(Ending::kTunnelLost);
   }
 }
 

@@ -45,7 +45,6 @@ class Stream final : private Socket::Listener, private Timed {
   void confirm(Instant now);
   void open_association(Instant now);
   void tend_association(Instant now);
-  void check_resolver(Instant now);
   void review_way_out(Instant now);
   bool waits_in_vain(Instant now);
   void keep_leftover(tunnel::Ending ending, Instant now);
