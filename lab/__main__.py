@@ -67,6 +67,7 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     up.add_argument("--catalogue", type=int, metavar="N", help="list this many sites in all")
     up.add_argument("--get-only", action="store_true", help="only decoys that are sent no POST")
     up.add_argument("--surveyed", action="store_true", help="real sites, listed by a survey")
+    up.add_argument("--lasting", action="store_true", help="those, and sites with long connections")
     up.add_argument("--visits", type=int, metavar="N", help="to learn each decoy's profile from")
     up.add_argument("--persona", help=f"default {usual.persona}")
     up.add_argument("--systems", type=lambda text: tuple(text.split(",")), metavar="A,B",

@@ -13,6 +13,8 @@ STANDARD_DECOYS = ("news", "files", "app", "photos", "feed")
 GET_ONLY_DECOYS = ("news", "files", "feed", "docs", "tiles")
 SURVEYED_DECOYS = ("python", "postgres", "httpd", "sqlite", "ikiwiki", "gallery", "pictures",
                    "atlas", "relief", "monitor")
+LASTING_DECOYS = ("notebook", "chat", "desktop", "dashboard", "radio", "video", "mirror",
+                  "dokuwiki", "drop")
 ROUTE_MODES = ("symmetric", "split", "mixed", "sparse", "series", "one-way", "untapped")
 MAX_HOSTS = 250
 MAX_CATALOGUE = 5000
@@ -40,6 +42,9 @@ class Options:
     # survey takes many minutes. Turn it on to see what users pay.
     # See journal/decisions/surveyed-bed.md.
     surveyed: bool = False
+    # Adds sites whose connections last; the gain is not measured yet. Off, since they need 200 more
+    # packages. Turn it on to work on chats, calls and bulk. See journal/decisions/lasting-bed.md.
+    lasting: bool = False
     narrow: int = 0  # of the clients, the last so many pass a gate on the way to one decoy only
     skewed: bool = False  # each relay's steady clock is up to a month ahead of the taps'
     shards: int = 1
@@ -72,17 +77,21 @@ class Options:
     def __post_init__(self) -> None:
         if self.get_only and self.decoys == STANDARD_DECOYS:
             object.__setattr__(self, "decoys", GET_ONLY_DECOYS)
+        if self.lasting:
+            object.__setattr__(self, "surveyed", True)
         if self.surveyed:
             object.__setattr__(self, "persona", "chromium")
         if self.surveyed and self.decoys == STANDARD_DECOYS:
-            object.__setattr__(self, "decoys", SURVEYED_DECOYS)
+            object.__setattr__(self, "decoys", SURVEYED_DECOYS + LASTING_DECOYS * self.lasting)
 
     def check(self) -> None:
         if self.catalogue and not len(self.decoys) <= self.catalogue <= MAX_CATALOGUE:
             raise LabError(f"--catalogue must be between {len(self.decoys)} and {MAX_CATALOGUE}")
         if self.get_only and not set(self.decoys) <= set(GET_ONLY_DECOYS):
             raise LabError(f"--get-only has only {', '.join(GET_ONLY_DECOYS)}")
-        if any((name in SURVEYED_DECOYS) != self.surveyed for name in self.decoys):
+        if set(self.decoys) & set(LASTING_DECOYS) and not self.lasting:
+            raise LabError(f"{', '.join(LASTING_DECOYS)} go with --lasting")
+        if any((name in SURVEYED_DECOYS + LASTING_DECOYS) != self.surveyed for name in self.decoys):
             raise LabError(f"{', '.join(SURVEYED_DECOYS)} go with --surveyed, and no others do")
         if self.surveyed and self.catalogue:
             raise LabError("--surveyed has no --catalogue")

@@ -12,7 +12,7 @@ from lab import lifecycle, network
 from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import BIN, CACHE, locked
-from lab.traffic.sites import SURVEYED
+from lab.traffic.sites import ALL
 
 # Only the waits are shorter than the survey's defaults.
 _WAITS = ["--pause", 0.1, "--seconds", 1]
@@ -22,7 +22,8 @@ def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> 
     print(f"Surveying {', '.join(names)}. This happens once.", file=sys.stderr)
     with lifecycle.cleaned_up(lab_name):
         lab = lifecycle.start_network(lab_name, Options(clients=1, seed=-1, decoys=options.decoys,
-                                                        surveyed=True, product=False))
+                                                        surveyed=True, lasting=options.lasting,
+                                                        product=False))
         # No name server answers the operator.
         (network.ETC / lab.namespace(lab.plan.operator) / "nsswitch.conf").write_text(
             "passwd: files\nhosts: files\n")
@@ -48,8 +49,8 @@ def _listed(folder: Path) -> dict[str, Path]:
 def profiles(lab_name: str, options: Options) -> dict[str, Path]:
     folder = CACHE / f"surveyed-{options.visits}"
     with locked(folder.with_suffix(".lock")):
-        if names := [SURVEYED[name].server_name for name in options.decoys
-                     if name not in _listed(folder) and not SURVEYED[name].embedded]:
+        if names := [ALL[name].server_name for name in options.decoys
+                     if name not in _listed(folder) and not ALL[name].embedded]:
             _survey(f"{lab_name[:32]}-survey", options, names, folder)
         listed = _listed(folder)
     if missing := [name for name in options.decoys if name not in listed]:

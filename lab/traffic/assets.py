@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Callable, Iterable
 
 from lab.runtime import BIN, CACHE, locked
-from lab.traffic import surveyed_pages
-from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, SURVEYED, Site
+from lab.traffic import lasting, surveyed_pages
+from lab.traffic.sites import DECOYS, EXTRA, LASTING, ORIGIN, SURVEYED, Site
 
 LAB_WEB = str(BIN / "lab-web")
 
@@ -44,6 +44,8 @@ def document_root(site: Site) -> Path:
 def _folder_of(site: Site) -> Path:
     if site.name in SURVEYED:
         return _made(_prepared() / "surveyed-1", _write_surveyed)
+    if site.name in LASTING:
+        return _made(_prepared() / "lasting-1", _write_lasting)
     return _prepared()
 
 
@@ -64,11 +66,20 @@ def _made(folder: Path, *writers: Callable[[Path], None]) -> Path:
 
 
 def _write_surveyed(folder: Path) -> None:
-    folder.mkdir()
+    _begin_bed(folder, SURVEYED.values())
     surveyed_pages.write(folder)
+
+
+def _write_lasting(folder: Path) -> None:
+    _begin_bed(folder, LASTING.values())
+    lasting.write(folder)
+
+
+def _begin_bed(folder: Path, sites: Iterable[Site]) -> None:
+    folder.mkdir()
     for part in ("issuer.crt", "issuer.key"):
         shutil.copy(_FOLDER / part, folder)
-    _certify(folder, SURVEYED.values())
+    _certify(folder, sites)
 
 
 def _write_files(folder: Path) -> None:

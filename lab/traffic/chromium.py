@@ -84,7 +84,7 @@ class Visitor:
         return Tab(session)
 
 
-def _trust(issuer: Path) -> str:
+def trust(issuer: Path) -> str:
     key = x509.load_pem_x509_certificate(issuer.read_bytes()).public_key()
     digest = hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo))
     return f"--ignore-certificate-errors-spki-list={base64.b64encode(digest.digest()).decode()}"
@@ -94,7 +94,7 @@ async def main(issuer: Path, arguments: list[str]) -> None:
     plans = await asyncio.create_subprocess_exec(LAB_WEB, "plan", *arguments,
                                                  stdout=asyncio.subprocess.PIPE)
     assert plans.stdout
-    async with chromium([*_FLAGS, _trust(issuer)]) as tools, asyncio.TaskGroup() as visits:
+    async with chromium([*_FLAGS, trust(issuer)]) as tools, asyncio.TaskGroup() as visits:
         visitor = Visitor(tools)
         await tools.call("Browser.getVersion")
         began = time.monotonic()

@@ -4,8 +4,9 @@ from pathlib import Path
 from string import Template
 
 from lab.runtime import Lab
+from lab.traffic import lasting
 from lab.traffic.assets import LAB_WEB, document_root, key_and_chain
-from lab.traffic.sites import ALL, ORIGIN, SURVEYED, Site
+from lab.traffic.sites import ALL, LASTING, ORIGIN, SURVEYED, Site
 
 _TEMPLATES = Path(__file__).with_name("templates")
 # Ordinary visitors bring a cookie of their own. One who comes by the front page is given one.
@@ -31,6 +32,8 @@ def _start(lab: Lab, site: Site) -> None:
                                          f"--storage.tsdb.path={lab.dir / 'metrics'}"])
         lab.wait_for(site.name, "backend", lambda: lab.run(
             site.name, "curl -fso /dev/null 127.0.0.1:9000/-/ready".split()).returncode == 0)
+    elif site.name in LASTING and not site.static:
+        lasting.start_software(lab, site, lab.dir / "sites" / site.name)
     elif not site.static:
         checks = ["--check-uploads"] if site is ORIGIN else []
         lab.spawn(site.name, "backend", [LAB_WEB, "backend", *checks])
@@ -63,6 +66,8 @@ def _server_command(site: Site, folder: Path) -> list[str]:
 
 
 def _nginx_locations(site: Site) -> str:
+    if site.name in lasting.LOCATIONS:
+        return f"gzip on; {lasting.LOCATIONS[site.name]}"
     if site.static:
         plain = "gzip on;" if site.name in SURVEYED else ""
         return _DOCS if site.name == "docs" or site.sets_cookie else plain

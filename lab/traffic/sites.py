@@ -61,6 +61,21 @@ SURVEYED = {
         Site("monitor", "monitor.example", "caddy", "h2", "ecdsa"),
     )
 }
-ALL = DECOYS | EXTRA | SURVEYED
+# Software from Debian whose connections last. Nothing may be tuned to chat or drop.
+LASTING = {
+    site.name: site
+    for site in (
+        Site("notebook", "notebook.example", "nginx", "h2", "ecdsa"),
+        Site("chat", "chat.example", "nginx", "h2", "ecdsa", root="/usr/share/glowing-bear"),
+        Site("desktop", "desktop.example", "nginx", "http/1.1", "rsa", root="/usr/share/novnc"),
+        Site("dashboard", "dashboard.example", "caddy", "h2", "ecdsa"),
+        Site("radio", "radio.example", "nginx", "http/1.1", "rsa"),
+        Site("video", "video.example", "nginx", "h2", "ecdsa", True, bbr=True),
+        Site("mirror", "mirror.example", "nginx", "http/1.1", "rsa", True),
+        Site("dokuwiki", "dokuwiki.example", "nginx", "h2", "ecdsa", root="/usr/share/dokuwiki"),
+        Site("drop", "drop.example", "apache", "http/1.1", "rsa"),
+    )
+}
+ALL = DECOYS | EXTRA | SURVEYED | LASTING
 
 ORIGIN = Site("origin", "blocked.example", "nginx", "h2", "ecdsa")

@@ -17,7 +17,7 @@ _VIEWS = {"index": ([0, 0], 1), "africa": ([0, 20], 2), "asia": ([35, 90], 2),
           "americas": ([10, -80], 2), "europe": ([50, 15], 3), "oceania": ([-25, 140], 3)}
 
 
-def _write(folder: Path, pages: dict[str, str]) -> None:
+def write_pages(folder: Path, pages: dict[str, str]) -> None:
     folder.mkdir()
     links = " ".join(f'<a href="{name}.html">{name}</a>' for name in pages if name != "index")
     for name, body in pages.items():
@@ -27,6 +27,6 @@ def _write(folder: Path, pages: dict[str, str]) -> None:
 def write(folder: Path) -> None:
     pictures = {path.stem: f'<img width="100%" src="https://pictures.example/{path.name}">'
                 for path in sorted(Path(SURVEYED["pictures"].root).iterdir())}
-    _write(folder / "gallery", {"index": next(iter(pictures.values()))} | pictures)
-    _write(folder / "atlas", {name: _MAP % view for name, view in _VIEWS.items()})
+    write_pages(folder / "gallery", {"index": next(iter(pictures.values()))} | pictures)
+    write_pages(folder / "atlas", {name: _MAP % view for name, view in _VIEWS.items()})
     shutil.copytree("/usr/share/javascript/leaflet", folder / "atlas/leaflet")
