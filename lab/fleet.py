@@ -13,6 +13,8 @@ from lab.plan import Host, Plan
 from lab.runtime import BIN, SEALED, Lab, run
 
 METRICS_PORT = 9400
+# What `refractctl relay add` needs to hear of a lab's relay.
+NO_NAT = ("--public-addresses=none", "--nat64-prefixes=none")
 # tests/devices/run.sh names the client of another system here.
 CLIENT = Path(os.environ.get("REFRACT_CLIENT") or BIN / "refract-client")
 

@@ -65,6 +65,12 @@ Tap read_tap(Section& section) {
   return tap;
 }
 
+// The lengths are those of RFC 6052.
+bool is_nat64_prefix(const Prefix& prefix) {
+  return !prefix.address.is_v4() &&
+         std::ranges::count(std::array{32, 40, 48, 56, 64, 96}, prefix.bits) > 0;
+}
+
 Relay read_relay(Section& section) {
   Relay relay;
   read_node(section, relay, 9402);
@@ -74,6 +80,10 @@ Relay read_relay(Section& section) {
   section.number("max_megabytes", relay.max_megabytes, 1, kMost);
   section.optional("egress_addresses", relay.egress_addresses);
   section.optional("public_addresses", relay.public_addresses);
+  section.optional("nat64_prefixes", relay.nat64_prefixes);
+  if (relay.nat64_prefixes && !std::ranges::all_of(*relay.nat64_prefixes, is_nat64_prefix)) {
+    section.fail("nat64_prefixes", "must list IPv6 prefixes of 32, 40, 48, 56, 64 or 96 bits");
+  }
   return relay;
 }
 

@@ -66,8 +66,12 @@ struct Relay : Node {
   unsigned max_megabytes = 8192;
   // Source addresses towards destinations; empty leaves the choice to the kernel.
   std::vector<IpAddress> egress_addresses;
+  // No test from a relay finds every NAT, so the operator states these two. Each is absent until
+  // then, and empty for "none".
   // What a NAT holds for its host. No relay dials them, and one behind a NAT needs them to serve.
-  std::vector<Prefix> public_addresses;
+  std::optional<std::vector<Prefix>> public_addresses;
+  // Of the NAT64s that it can reach. Every relay judges an address there as the IPv4 one within.
+  std::optional<std::vector<Prefix>> nat64_prefixes;
 
   bool operator==(const Relay&) const = default;
 };

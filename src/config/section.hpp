@@ -105,6 +105,18 @@ class Section {
     }
   }
 
+  // A list that may be left unsaid, which differs from an empty one. "none" reads as that.
+  template <typename T>
+  void read(std::string_view key, const toml::node& node,
+            std::optional<std::vector<T>>& values) const {
+    const toml::array* list = node.as_array();
+    const toml::node& only = list != nullptr && list->size() == 1 ? list->front() : node;
+    values.emplace();
+    if (tidy(only.value_or("")) != "none") {
+      read(key, node, *values);
+    }
+  }
+
   static std::string_view example(const IpAddress&) { return "an address such as 192.0.2.1"; }
   static std::string_view example(const Prefix&) { return "a prefix such as 192.0.2.0/24"; }
   static std::string_view example(const Endpoint&) {

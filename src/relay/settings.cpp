@@ -7,7 +7,9 @@ namespace refract::relay {
 namespace {
 
 EgressPolicy policy_of(const config::Fleet& fleet, const config::Relay& self) {
+  const std::vector<Prefix> none;
   std::vector<Prefix> denied = fleet.egress.deny;
+  std::vector<Prefix> translators;
   const auto deny_node = [&](const config::Node& node) {
     denied.push_back({node.address});
     denied.push_back({node.metrics.address});
@@ -18,13 +20,14 @@ EgressPolicy policy_of(const config::Fleet& fleet, const config::Relay& self) {
     for (const IpAddress& address : relay.egress_addresses) {
       denied.push_back({address});
     }
-    std::ranges::copy(relay.public_addresses, std::back_inserter(denied));
+    std::ranges::copy(relay.public_addresses.value_or(none), std::back_inserter(denied));
+    std::ranges::copy(relay.nat64_prefixes.value_or(none), std::back_inserter(translators));
   }
-  std::vector<Prefix> own = self.public_addresses;
+  std::vector<Prefix> own = self.public_addresses.value_or(none);
   for (const IpAddress& address : self.egress_addresses) {
     own.push_back({address});
   }
-  return {fleet.egress.allow, denied, fleet.egress.closed_ports, own};
+  return {fleet.egress.allow, denied, fleet.egress.closed_ports, own, translators};
 }
 
 }  // namespace

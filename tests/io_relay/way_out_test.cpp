@@ -23,13 +23,13 @@ TEST(WayOut, ARelayBehindANatNeedsAPublicAddressOfThatFamily) {
     EXPECT_EQ(unnamed_nat(relay), std::nullopt) << "a private backplane is no NAT";
     ASSERT_EQ(std::system("ip route replace default dev out src 10.1.0.2"), 0);
     EXPECT_THAT(unnamed_nat(relay).value_or(""), testing::HasSubstr("from 10.1.0.2"));
-    relay.public_addresses = {*Prefix::parse("10.1.0.2"), *Prefix::parse("2001:db8::7")};
+    relay.public_addresses = {{*Prefix::parse("10.1.0.2"), *Prefix::parse("2001:db8::7")}};
     EXPECT_TRUE(unnamed_nat(relay));
-    relay.public_addresses = {*Prefix::parse("198.19.252.0/30")};
+    relay.public_addresses = {{*Prefix::parse("198.19.252.0/30")}};
     EXPECT_EQ(unnamed_nat(relay), std::nullopt);
     ASSERT_EQ(std::system("ip -6 route add default dev out"), 0);
     EXPECT_THAT(unnamed_nat(relay).value_or(""), testing::HasSubstr("from fd00::2"));
-    relay.public_addresses.clear();
+    relay.public_addresses->clear();
     relay.egress_addresses = {*IpAddress::parse("198.19.1.1")};
     EXPECT_EQ(unnamed_nat(relay), std::nullopt);
     relay.egress_addresses.push_back(*IpAddress::parse("10.1.0.2"));

@@ -47,7 +47,7 @@ class Station:
         if wait:
             station.wait_ready(self.lab, host)
 
-    def set_up(self):
+    def set_up(self, nats=fleet.NO_NAT):
         plan = self.lab.plan
         learned = profiles.learned(self.lab.name, plan.options)
         self.ctl("init")
@@ -56,7 +56,7 @@ class Station:
             ports = ["--client-interface", "west", "--decoy-interface", "east", "--source-filter",
                      "--backplane-interface", "backplane"] if node in plan.taps else []
             self.ctl("tap" if ports else "relay", "add", node.name, "--address", node.backplane,
-                     "--metrics", f"{node.backplane}:{fleet.METRICS_PORT}", *ports)
+                     "--metrics", f"{node.backplane}:{fleet.METRICS_PORT}", *(ports or nats))
         for decoy, profile in zip(plan.decoys, learned.values()):
             fleet.note_passed(self.master, f"{decoy.name}.example", *decoy.addresses)
             self.ctl("decoy", "add", f"{decoy.name}.example", "--address", *decoy.addresses,

@@ -14,11 +14,12 @@ from operated import Station
 
 
 @pytest.fixture
-def running(tmp_path):
+def running(tmp_path, request):
+    """Its parameter, if any, is what `relay add` is told of NATs."""
     options = Options(taps=1, relays=1, clients=1, decoys=("news", "files"))
     with session.running("changes", options) as lab:
         ours = Station(lab, tmp_path)
-        ours.set_up()
+        ours.set_up(getattr(request, "param", fleet.NO_NAT))
         ours.take_over()
         yield ours
 
@@ -79,10 +80,10 @@ def test_a_relay_behind_a_nat_serves_only_once_its_public_address_is_named(runni
     assert running.fetch() and not reaches_its_host_through_a_nat(running)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 43: a host with a public address cannot know that a NAT has another")
+@pytest.mark.parametrize("running", [[f"--public-addresses={PUBLIC}", "--nat64-prefixes=none"]],
+                         indirect=True, ids=["stated"])
 def test_users_cannot_reach_the_relays_host_through_a_nat(running):
-    assert not reaches_its_host_through_a_nat(running)
+    assert running.fetch() and not reaches_its_host_through_a_nat(running)
 
 
 def empty(running, tap):

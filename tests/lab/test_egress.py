@@ -20,8 +20,8 @@ def open_the_labs_ranges(lab: Lab) -> None:
     wait_until(lambda: "applied" in lab.log("relay0", station.JOB).read_text(), "the reload")
 
 
-def is_forbidden(lab: Lab, host: str, seconds: int = 60) -> bool:
-    return FORBIDDEN in lab.run("client0", ["curl", "-sS", "-m", seconds, "--proxy", station.PROXY,
+def is_forbidden(lab: Lab, host: str) -> bool:
+    return FORBIDDEN in lab.run("client0", ["curl", "-sS", "-m", 60, "--proxy", station.PROXY,
                                             f"http://{host}:{PORT}/"],
                                 capture_output=True, text=True).stderr
 
@@ -44,12 +44,7 @@ def test_a_relay_refuses_each_address_of_its_host_from_when_it_gets_it() -> None
         lab.output("client0", ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"])
 
 
-@pytest.mark.parametrize("source, seconds", [
-    ("198.19.100.2", 60),
-    pytest.param("198.19.101.1", 10, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="bug 1943: a masquerade hides the loop"))])
-def test_no_byte_reaches_a_relays_host_through_a_nat_that_nobody_has_named(
-        source: str, seconds: int) -> None:
+def test_no_byte_reaches_a_relays_host_through_a_nat_that_nobody_has_named() -> None:
     with session.running("loop", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
         relay = lab.plan.relays[0]
         open_the_labs_ranges(lab)
@@ -57,13 +52,13 @@ def test_no_byte_reaches_a_relays_host_through_a_nat_that_nobody_has_named(
             chain out {{ type nat hook output priority -100
                          ip daddr 198.19.100.0/24 dnat to {relay.ipv4}; }}
             chain back {{ type nat hook postrouting priority 100
-                          ct original ip daddr 198.19.100.2 snat to {source}; }}
+                          ct original ip daddr 198.19.100.2 snat to 198.19.100.2; }}
             }}""")
         with lab.inside(relay):
             server = socket.create_server(("0.0.0.0", PORT))
         with server:
             for host in ("198.19.100.1", "198.19.100.2"):
-                assert is_forbidden(lab, host, seconds), host
+                assert is_forbidden(lab, host), host
 
 
 def test_no_byte_reaches_a_relays_host_through_its_masquerading_router() -> None:

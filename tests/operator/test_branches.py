@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab.fleet import note_passed
+from lab.fleet import NO_NAT, note_passed
 from lab.runtime import wait_until
 from running_station import Operator
 from test_in_force import RELAY, TAP
@@ -98,7 +98,7 @@ def test_the_operator_chooses_between_two_ports_of_a_decoy(ctl, port):
 @pytest.mark.parametrize("comes_back", [True, False])
 def test_a_given_up_relay_is_neither_removed_nor_exported_unheard(ctl, comes_back):
     name, fleet = ctl.decoys()[0]["name"], ctl.folder / "fleet.toml"
-    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9", *NO_NAT)
     ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
     assert "--give-up relay0" in ctl("relay", "remove", "relay0", ok=False)
     with ctl.not_reaching("relay0"):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.fleet import NO_NAT
 from lab.runtime import wait_until
 from running_station import Operator, list_anew
 from test_refractctl import files
@@ -144,7 +145,7 @@ def test_a_replacement_does_not_get_a_stolen_nodes_key(ctl: Operator, way: str) 
     if way == "a restore":
         ctl.back_up()
         ctl("relay", "remove", "spare")
-        ctl("relay", "add", "spare", "--address", "127.0.0.21")
+        ctl("relay", "add", "spare", "--address", "127.0.0.21", *NO_NAT)
         ctl.restore()
         ctl.run("recover")
     else:
@@ -198,7 +199,7 @@ def test_a_site_that_is_removed_by_hand_is_taken_from_the_surveys(ctl: Operator)
 
 
 def test_an_editors_older_copy_does_not_list_a_removed_node_again(ctl: Operator) -> None:
-    ctl("relay", "add", "spare", "--address", "127.0.0.20")
+    ctl("relay", "add", "spare", "--address", "127.0.0.20", *NO_NAT)
     in_editor = ctl.fleet.read_text()
     ctl("relay", "remove", "spare")
     ctl.fleet.write_text(in_editor)
@@ -208,10 +209,10 @@ def test_an_editors_older_copy_does_not_list_a_removed_node_again(ctl: Operator)
 
 
 def test_an_older_copy_does_not_give_a_replacement_the_removed_nodes_id(ctl: Operator) -> None:
-    ctl("relay", "add", "spare", "--address", "127.0.0.20")
+    ctl("relay", "add", "spare", "--address", "127.0.0.20", *NO_NAT)
     in_editor = ctl.fleet.read_text()
     ctl("relay", "remove", "spare")
-    ctl("relay", "add", "spare", "--address", "127.0.0.21")
+    ctl("relay", "add", "spare", "--address", "127.0.0.21", *NO_NAT)
     held = ctl.on_nodes()
     ctl.fleet.write_text(in_editor)
     assert "may be a removed node's" in ctl("apply", ok=False)
@@ -225,7 +226,7 @@ def test_recover_from_keeps_a_relays_key_until_that_is_given_up(ctl: Operator) -
         ctl("bundle", ok=False)
     ctl.restore()
     with ctl.not_reaching("relay0"):
-        ctl("relay", "add", "spare", "--address", "127.0.0.20", ok=False)
+        ctl("relay", "add", "spare", "--address", "127.0.0.20", *NO_NAT, ok=False)
         exported = exported_key(ctl, "spare")
     ctl("recover", "--from=relay0")
     key = ctl.folder / "keys/node-spare.key"
@@ -310,7 +311,7 @@ def test_apply_does_not_succeed_and_leave_leases_as_they_are(ctl: Operator) -> N
 def test_recover_from_does_not_undo_what_shut_a_thief_out(ctl: Operator, relay: str) -> None:
     ctl("apply")
     ctl("stop")
-    ctl("relay", "add", "stolen", "--address", "127.0.0.20")
+    ctl("relay", "add", "stolen", "--address", "127.0.0.20", *NO_NAT)
     ctl.back_up()
     with ctl.not_reaching("relay0"):
         for words in (["relay", "remove", "stolen"], ["key", "replace-backplane"]):
@@ -331,7 +332,8 @@ def test_recover_from_does_not_undo_what_shut_a_thief_out(ctl: Operator, relay: 
 
 
 def test_a_relay_that_only_the_other_folder_lists_is_not_given_up_unasked(ctl: Operator) -> None:
-    ctl.give_up_relays_branch(["relay", "add", "theirs", "--address", "127.0.0.20"], ["bundle"])
+    ctl.give_up_relays_branch(["relay", "add", "theirs", "--address", "127.0.0.20", *NO_NAT],
+                              ["bundle"])
     with ctl.not_reaching("relay0"):
         assert "--give-up theirs" in ctl("apply", ok=False)
     ctl("apply", "--give-up", "theirs")

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from lab.fleet import NO_NAT
 from running_station import Operator, another_profile
 
 
@@ -37,7 +38,7 @@ def test_taking_in_a_branch_finishes_after_a_kill(ctl):
 
 
 def kill_removal_of_relay_before_it_counts(ctl):
-    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9", *NO_NAT)
     for step in itertools.count(1):
         assert ctl.killed(step, "relay", "remove", "relay0")
         if (ctl.folder / ".deletions").exists():
@@ -65,7 +66,7 @@ def test_a_killed_removal_does_not_hold_up_a_stop_from_a_read_only_folder(ctl):
 @pytest.mark.parametrize("kind", ["decoy", "relay"])
 def test_a_removal_that_is_killed_finishes_when_it_is_run_again(ctl, kind):
     name = "relay9" if kind == "relay" else ctl.decoys()[0]["name"]
-    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9", *NO_NAT)
     ctl.back_up()
     # The nodes are told only after the last sync, so they stay as the backup has them.
     for step in itertools.count(1):
@@ -112,8 +113,8 @@ def test_an_opt_out_of_the_last_decoy_finishes_after_a_kill_before_its_bundle(ct
 
 
 @pytest.mark.parametrize("words, file, mark", [
-    (["relay", "add", "spare", "--address", "127.0.0.9"], "fleet.toml", "spare"),
-    (["relay", "add", "spare", "--address", "127.0.0.9"], ".fleet.sent", "spare"),
+    (["relay", "add", "spare", "--address", "127.0.0.9", *NO_NAT], "fleet.toml", "spare"),
+    (["relay", "add", "spare", "--address", "127.0.0.9", *NO_NAT], ".fleet.sent", "spare"),
     (["decoy", "add-batch", "../batch"], "pools/news.example/index.txt", "open")])
 def test_an_addition_that_is_killed_finishes_when_it_is_run_again(
         ctl: Operator, words: list[str], file: str, mark: str) -> None:

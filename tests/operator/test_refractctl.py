@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from lab import profiles
-from lab.fleet import note_passed
+from lab.fleet import NO_NAT, note_passed
 from lab.plan import Options
 from lab.runtime import BIN, ROOT, SEALED, lab_name
 from stored_day import on_day
@@ -40,7 +40,7 @@ def ctl(tmp_path):
     run("init")
     run("set", "station", "persona", "libcurl")
     run(*TAP)
-    run("relay", "add", "relay0", "--address", "127.0.0.3")
+    run("relay", "add", "relay0", "--address", "127.0.0.3", *NO_NAT)
     note_passed(tmp_path, "news.example", "192.0.2.1", "192.0.2.9", "2001:db8::1")
     note_passed(tmp_path, "news.example", "192.0.2.1", port=8443)
     note_passed(tmp_path, "files.example", "192.0.2.2")
@@ -236,7 +236,7 @@ def test_a_new_node_gets_neither_the_id_nor_the_key_of_a_removed_one(ctl, tmp_pa
     ctl("export", "relay0", "out")
     ctl("relay", "remove", "relay0")
     shutil.copy(tmp_path / "out/keys/node-relay0.key", tmp_path / "keys")
-    ctl("relay", "add", "relay0", "--address", "127.0.0.3")
+    ctl("relay", "add", "relay0", "--address", "127.0.0.3", *NO_NAT)
     assert tomllib.loads((tmp_path / "fleet.toml").read_text())["relay"][0]["id"] == 3
     assert not (tmp_path / "keys/node-relay0.key").exists()
 
@@ -364,7 +364,7 @@ def test_a_removed_nodes_peer_key_is_not_known_again_under_its_name(ctl, tmp_pat
     before = set((tmp_path / "peers.txt").read_text().splitlines())
     ctl("relay", "remove", "relay0")
     assert not (tmp_path / "keys/peer-relay0.key").exists()
-    ctl("relay", "add", "relay0", "--address", "127.0.0.3")
+    ctl("relay", "add", "relay0", "--address", "127.0.0.3", *NO_NAT)
     after = set((tmp_path / "peers.txt").read_text().splitlines())
     assert [line.split()[0] for line in before & after] == ["tap0"] and len(after) == 2
 
@@ -509,7 +509,8 @@ def test_a_small_bundle_cannot_swell_in_the_client(tmp_path):
 
 def test_commands_at_once_lose_no_change(ctl):
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda i: ctl("relay", "add", f"r{i}", f"--address=127.1.{i}.1"), range(8)))
+        list(pool.map(lambda i: ctl("relay", "add", f"r{i}", f"--address=127.1.{i}.1", *NO_NAT),
+                      range(8)))
     nodes = json.loads(ctl("status", "--json"))["nodes"]
     assert [node["state"] for node in nodes] == ["down"] * 10
 

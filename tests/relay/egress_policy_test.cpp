@@ -54,7 +54,7 @@ TEST_F(TranslatorTest, StrayBitsHideNothingInTheRelaysOwnNetwork) {
 TEST_F(TranslatorTest, NorInTheNetworkOfAnAddressThatItsSettingsName) {
   config::Fleet fleet = small_fleet();
   fleet.relays.at(0).egress_addresses = {address("3ffe:61::2")};
-  fleet.relays.at(0).public_addresses = {{address("3ffe:71::2")}};
+  fleet.relays.at(0).public_addresses = std::vector<Prefix>{{address("3ffe:71::2")}};
   policy = settings_of(fleet)->egress_policy();
   EXPECT_FALSE(permits("3ffe:60:a:908:7::1"));
   EXPECT_FALSE(permits("3ffe:74:a:908:7::1"));
@@ -81,8 +81,15 @@ TEST_F(TranslatorTest, NorBehindAPrefixThatTheResolverHasEverNamed) {
   EXPECT_TRUE(permits("3ffe:64:b:a08:7::")) << "only that prefix's reading counts";
 }
 
-TEST_F(TranslatorTest, StrayBitsHideNothingElsewhere) {
-  KNOWN_BUG(935, { EXPECT_FALSE(permits("3ffe:64:a:908:7::1")); });
+TEST_F(TranslatorTest, NorBehindAPrefixThatIsStatedForAnyRelay) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays.push_back(fleet.relays.at(0));
+  fleet.relays.back().name = "far";
+  fleet.relays.back().nat64_prefixes = std::vector{*Prefix::parse("3ffe:64::/40")};
+  policy = settings_of(fleet)->egress_policy();
+  EXPECT_FALSE(permits("3ffe:64:a:908:7::1"));
+  EXPECT_FALSE(permits("3ffe:64:a:908::"));
+  EXPECT_TRUE(permits("3ffe:64:b:a08:7::")) << "public hosts are still reached through it";
 }
 
 TEST_F(TranslatorTest, OrdinaryAddressesStayOpen) {

@@ -226,6 +226,7 @@ void keep_spares_alike(const FleetFiles& files, const config::Fleet& in_force,
       if (spare.draining && !relay.draining && spare.address == relay.address) {
         follow(spare, relay, "egress_addresses", &config::Relay::egress_addresses);
         follow(spare, relay, "public_addresses", &config::Relay::public_addresses);
+        follow(spare, relay, "nat64_prefixes", &config::Relay::nat64_prefixes);
       }
     }
   }

@@ -66,18 +66,28 @@ bool has_settings(const Change& change, const std::string& kind, const std::stri
   return config::parse_fleet(text.text(), io::FleetFiles::kFleetName) == change.fleet;
 }
 
-// A second relay on a host leaves it by the same addresses, unless it is given others.
-void copy_hosts_addresses(Change& change, const std::string& name) {
+// A second relay on a host leaves it by the same addresses, unless it is given others. The first
+// must say which NATs there are.
+void settle_way_out(Change& change, const std::string& name) {
   const config::Node added =
       config::parse_fleet(change.text.text(), io::FleetFiles::kFleetName).node(name);
   for (const config::Relay& other : change.fleet.relays) {
-    for (const char* key : {"egress_addresses", "public_addresses"}) {
+    for (const char* key : {"egress_addresses", "public_addresses", "nat64_prefixes"}) {
       const auto value =
           other.address == added.address ? change.text.get("relay", other.name, key) : std::nullopt;
       if (value && !change.text.get("relay", name, key)) {
         change.text.set(name, {key, *value});
       }
     }
+  }
+  if (std::ranges::count(change.fleet.relays, added.address, &config::Node::address) == 0 &&
+      !(change.text.get("relay", name, "public_addresses") &&
+        change.text.get("relay", name, "nat64_prefixes"))) {
+    throw Error(
+        "users could reach private hosts through a NAT that {} does not know of. Give "
+        "--public-addresses, for every address that a NAT forwards to its host, and "
+        "--nat64-prefixes, for every NAT64 that it can reach. Either may be `none`",
+        name);
   }
 }
 
@@ -96,7 +106,7 @@ void add_node(const CLI::App& add, const std::string& kind) {
     }
     change.text.add(kind, settings);
     if (kind == "relay") {
-      copy_hosts_addresses(change, name);
+      settle_way_out(change, name);
     }
     // An earlier node of that name may have left its key, and may have been stolen.
     change.files[key_file_of(name)] = std::nullopt;
@@ -309,7 +319,10 @@ void add_nodes(CLI::App& app) {
   relay->add_option("--egress-addresses", "Source addresses towards destinations")
       ->expected(1, 1024)
       ->take_all();
-  relay->add_option("--public-addresses", "What a NAT holds for its host; required behind one")
+  relay->add_option("--public-addresses", "Every address that a NAT forwards to its host, or none")
+      ->expected(1, 1024)
+      ->take_all();
+  relay->add_option("--nat64-prefixes", "The prefix of every NAT64 that it can reach, or none")
       ->expected(1, 1024)
       ->take_all();
   relay->add_flag("--draining")->description("Give it no work until a swap or a resume");

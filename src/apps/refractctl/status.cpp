@@ -1,4 +1,5 @@
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/new_profiles.hpp"
@@ -75,6 +76,28 @@ void print_decoys(const io::Json& rows) {
   }
 }
 
+// Relays that were listed with no such statement serve, and detect only some NATs.
+void ask_about_nats(const config::Fleet& fleet) {
+  const auto ask = [&](auto statement, const char* question, const char* setting) {
+    std::vector<std::string> names;
+    for (const config::Relay& relay : fleet.relays) {
+      if (!(relay.*statement)) {
+        names.push_back(relay.name);
+      }
+    }
+    if (!names.empty()) {
+      fmt::print(stderr,
+                 "warning: {} {}? If so, users may reach private hosts through it. Answer with "
+                 "`refractctl set {} {}`, or with `none` as the value.\n",
+                 question, absl::StrJoin(names, ", "), names.size() == 1 ? names[0] : "NAME",
+                 setting);
+    }
+  };
+  ask(&config::Relay::public_addresses, "does a NAT forward an address to the host of",
+      "public_addresses ADDRESS");
+  ask(&config::Relay::nat64_prefixes, "is a NAT64 within reach of", "nat64_prefixes PREFIX");
+}
+
 }  // namespace
 
 void add_status(CLI::App& app) {
@@ -105,6 +128,7 @@ void add_status(CLI::App& app) {
       const std::vector<NodeStatus> nodes = survey(files);
       print_table(nodes);
       warn_of_old_profiles(files, files.fleet());
+      ask_about_nats(files.fleet());
     }
   });
 }

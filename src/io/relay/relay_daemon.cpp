@@ -108,7 +108,9 @@ config::Fleet read_fleet(const FleetFiles& files, const RelayOptions& options) {
   config::Fleet fleet = files.fleet();
   auto& self =
       *std::ranges::find(fleet.relays, fleet.relay(options.name).name, &config::Relay::name);
-  std::ranges::copy(options.public_addresses, std::back_inserter(self.public_addresses));
+  std::vector<Prefix>& named =
+      self.public_addresses ? *self.public_addresses : self.public_addresses.emplace();
+  std::ranges::copy(options.public_addresses, std::back_inserter(named));
   return fleet;
 }
 

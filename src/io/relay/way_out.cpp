@@ -47,11 +47,12 @@ std::vector<IpAddress> sources_of(const config::Relay& relay) {
 }
 
 std::optional<std::string> unnamed_nat(const config::Relay& relay) {
+  const auto addresses = relay.public_addresses.value_or(std::vector<Prefix>());
   for (const IpAddress& source : sources_of(relay)) {
     const auto stands_for_it = [&](const Prefix& named) {
       return named.address.is_v4() == source.is_v4() && !relay::needs_nat(named.address);
     };
-    if (relay::needs_nat(source) && std::ranges::none_of(relay.public_addresses, stands_for_it)) {
+    if (relay::needs_nat(source) && std::ranges::none_of(addresses, stands_for_it)) {
       return fmt::format(
           "it reaches the internet from {}, so behind a NAT, and serves nobody until that NAT's "
           "public {} address is named: `refractctl set {} public_addresses ADDRESS`",

@@ -45,7 +45,8 @@ bool needs_nat(const IpAddress& address) {
 }
 
 EgressPolicy::EgressPolicy(const std::vector<Prefix>& allowed, const std::vector<Prefix>& denied,
-                           std::vector<uint16_t> closed_ports, std::vector<Prefix> own) {
+                           std::vector<uint16_t> closed_ports, std::vector<Prefix> own,
+                           std::vector<Prefix> translators) {
   std::erase_if(own, [](const Prefix& prefix) { return prefix.address.is_v4(); });
   for (Prefix& prefix : own) {
     prefix.bits = kCarrierBits;
@@ -54,7 +55,7 @@ EgressPolicy::EgressPolicy(const std::vector<Prefix>& allowed, const std::vector
   std::erase_if(singles, [](const Prefix& prefix) { return prefix != Prefix{prefix.address}; });
   std::ranges::sort(closed_ports);
   lists_ = std::make_shared<Lists>(PrefixSet(allowed), PrefixSet(singles), PrefixSet(denied),
-                                   PrefixSet(own), std::move(closed_ports));
+                                   PrefixSet(own), std::move(translators), std::move(closed_ports));
 }
 
 bool EgressPolicy::permits_port(uint16_t port) const {
@@ -88,8 +89,12 @@ bool EgressPolicy::permits(const IpAddress& address, const Egress& egress) const
   const bool is_near = kWellKnown.contains(address) || lists_->own_networks.contains(address) ||
                        is_in_own_network(address, egress);
   return std::ranges::all_of(readings, [&](const EmbeddedIpv4& reading) {
-    const bool counts =
-        !reading.is_irregular || is_near || egress.is_translated({address, reading.prefix_bits});
+    const auto reads_it_so = [&](const Prefix& translator) {
+      return translator.bits == reading.prefix_bits && translator.contains(address);
+    };
+    const bool counts = !reading.is_irregular || is_near ||
+                        std::ranges::any_of(lists_->translators, reads_it_so) ||
+                        egress.is_translated({address, reading.prefix_bits});
     return !counts || passes(reading.address);
   });
 }

@@ -18,9 +18,10 @@ class Egress;
 class EgressPolicy {
  public:
   // `allowed` opens parts of the special-purpose ranges. Nothing opens `denied`. `own` has the
-  // addresses that the relay's settings give it.
+  // addresses that the relay's settings give it, and `translators` the fleet's NAT64 prefixes.
   EgressPolicy(const std::vector<Prefix>& allowed, const std::vector<Prefix>& denied,
-               std::vector<uint16_t> closed_ports, std::vector<Prefix> own = {});
+               std::vector<uint16_t> closed_ports, std::vector<Prefix> own = {},
+               std::vector<Prefix> translators = {});
 
   [[nodiscard]] bool permits_port(uint16_t port) const;
   // By the lists alone.
@@ -37,6 +38,7 @@ class EgressPolicy {
     PrefixSet singled_out;
     PrefixSet denied;
     PrefixSet own_networks;
+    std::vector<Prefix> translators;
     // Sorted.
     std::vector<uint16_t> closed_ports;
   };

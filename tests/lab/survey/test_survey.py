@@ -39,7 +39,7 @@ def test_every_kind_of_failure_counts_towards_the_fault_being_ours(operator, tmp
 
 def test_a_survey_unlists_a_site_while_a_node_is_down_and_says_who_lacks_that(operator, tmp_path):
     name = operator.names[-1]
-    operator.ctl("relay", "add", "away", "--address", "127.0.0.1")
+    operator.ctl("relay", "add", "away", "--address", "127.0.0.1", *fleet.NO_NAT)
     operator.ctl("export", "away", tmp_path / "away")
     with operator.serving(closed_to_robots(name), tmp_path / "log"):
         said = operator.ctl("decoy", "survey", *QUICK, ok=False)

@@ -30,4 +30,13 @@ proxy; that was not built. `public_addresses` closes it.
 **Second fix.** The search is now made, as a second line. When a dial connects, the relay asks its kernel whether the other end is on this host, at the dialled port, and if so resets it and gives SOCKS 2.
 The service sees a connection but no byte. It costs two questions to the kernel for each dial. It misses UDP, and a NAT that [masquerades](1943-a-masquerade-hides-a-loop.md), changes a port or leads to another address of the host.
 
-**Tests.** `test_no_byte_reaches_a_relays_host_through_a_nat*`, `WayOut.*`, `DialerTest.DialsNothingFromBehindANat*` and `test_a_relay_behind_a_nat_serves_only_once*`. `test_users_cannot_reach_the_relays_host_through_a_nat` is the expected failure for what is left.
+**Closed by configuration.** No test from the relay finds every NAT, so `refractctl relay add` now refuses a relay whose public addresses and NAT64s are not stated, if only as `none`. A relay that was stored without them serves, and `status` asks.
+A second relay on a listed host needs no statement, so that the upgrade by a spare still works among nodes that refuse the new key. The detection stays, since stored relays rely on it and a statement can be wrong.
+A wrong or missing statement still leaves the hole, and nothing can check one.
+
+| What lost, on paper | Why |
+|---|---|
+| Refusing to serve until stated | An upgrade would stop every station |
+| The NAT64's prefix in `egress.deny`, which needs no new key | It would close IPv4 sites to a relay that has only IPv6, and `none` could not be recorded |
+
+**Tests.** `tests/operator/test_nats.py`, `test_users_cannot_reach_the_relays_host_through_a_nat`, `test_no_byte_reaches_a_relays_host_through_*`, `WayOut.*`, `DialerTest.DialsNothingFromBehindANat*` and `test_a_relay_behind_a_nat_serves_only_once*`.

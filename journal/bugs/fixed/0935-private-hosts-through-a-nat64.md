@@ -17,7 +17,7 @@ A form counts if its reserved bits are zero. A translator may ignore those bits,
 | Testing a prefix with a decoy's address in it | One lost SYN would open it |
 
 **Cost.** An ordinary IPv6 address that happens to read as a closed IPv4 one is refused, unless `egress.allow` lists that single address. By arithmetic that is 3 in 10,000 random ones, and a third of those in the relay's own /29.
-[Bug 1224](1224-ordinary-ipv6-sites-are-refused.md) has since narrowed that elsewhere. A name's other addresses still serve. Each IPv6 dial or datagram takes up to seven more route lookups, and usually one.
+[Bug 1224](../open/1224-ordinary-ipv6-sites-are-refused.md) has since narrowed that elsewhere. A name's other addresses still serve. Each IPv6 dial or datagram takes up to seven more route lookups, and usually one.
 
 **Second fix.** Irregular forms also count wherever else a translator is known or likely: in `64:ff9b::/96`, in the /29 of the relay's `egress_addresses` and `public_addresses`, and behind any prefix that its resolver has named (RFC 7050).
 The resolver's word only closes addresses, so a network without DNS64 is as safe as before. It costs each shard a lookup every 10 minutes.
@@ -25,4 +25,6 @@ The resolver's word only closes addresses, so a network without DNS64 is as safe
 
 **Left.** A translator outside those /29s that the resolver does not name, and that both reaches private hosts and accepts nonzero reserved bits. The address alone cannot tell it from an ordinary host. Its prefix in `egress.deny` closes it.
 
-**Tests.** `test_a_relay_learns_its_nat64s_prefix_from_its_resolver` and `TranslatorTest.*`, of which `StrayBitsHideNothingElsewhere` is the expected failure for what is left.
+**Closed by configuration.** The operator must now [state each NAT64](0043-own-host-behind-a-nat.md) for a new relay, so the setting's default is no longer open. Behind a prefix that is stated for any relay, every form counts on all of them.
+
+**Tests.** `test_a_relay_learns_its_nat64s_prefix_from_its_resolver` and `TranslatorTest.*`, above all `NorBehindAPrefixThatIsStatedForAnyRelay`.

@@ -1,0 +1,49 @@
+"""No test from a relay finds every NAT, so the operator states them."""
+
+import tomllib
+
+import pytest
+
+from lab.fleet import NO_NAT
+from running_station import Operator
+from test_refractctl import files
+
+NEW = ("relay", "add", "east", "--address", "127.0.0.20")
+
+
+def last_relay(ctl: Operator) -> dict[str, object]:
+    return tomllib.loads(ctl.fleet.read_text())["relay"][-1]
+
+
+@pytest.mark.parametrize("words, cause", [
+    ((), "Either may be `none`"),
+    (NO_NAT[:1], "--nat64-prefixes"),
+    (NO_NAT[1:], "--public-addresses"),
+    ((NO_NAT[1], "--public-addresses", "none", "203.0.113.7"), '"none", which is not a prefix'),
+    ((NO_NAT[0], "--nat64-prefixes=2001:db8::/80"), "32, 40, 48, 56, 64 or 96 bits"),
+    ((NO_NAT[0], "--nat64-prefixes=192.0.2.1/32"), "must list IPv6 prefixes")])
+def test_a_new_relay_needs_both_statements(ctl: Operator, words: tuple[str, ...],
+                                           cause: str) -> None:
+    ctl("apply")
+    before = files(ctl.folder)
+    assert cause in ctl(*NEW, *words, ok=False)
+    assert files(ctl.folder) == before
+
+
+def test_a_stored_relay_serves_and_status_asks_until_it_is_answered(ctl: Operator) -> None:
+    ctl("apply")
+    ctl("relay", "add", "spare", "--address=198.19.128.1", "--port=7400", "--draining")
+    ctl(*NEW, "--public-addresses=203.0.113.7", "--nat64-prefixes=2001:db8:64::/96")
+    assert "to the host of relay0, spare?" in ctl("status")
+    ctl("set", "relay0", "public_addresses", "None")
+    said = ctl("status")
+    assert "to the host of" not in said and "NAT64 within reach of relay0, spare?" in said
+    ctl("set", "relay0", "nat64_prefixes", "[]")
+    assert "NAT" not in ctl("status")
+
+
+def test_a_second_relay_on_a_host_has_its_statements(ctl: Operator) -> None:
+    ctl(*NEW, "--public-addresses=203.0.113.7", "--nat64-prefixes=2001:db8:64::/96")
+    ctl("relay", "add", "spare", "--address=127.0.0.20", "--port=7400", "--metrics=127.0.0.1:9409")
+    assert last_relay(ctl)["public_addresses"] == ["203.0.113.7"]
+    assert last_relay(ctl)["nat64_prefixes"] == ["2001:db8:64::/96"]
