@@ -6,7 +6,7 @@ Subject: The client and the tunnel
 
 | Code | Outcome |
 |---|---|
-| `recover` allows for a survey of 0.3.0 | Deleted ([bug 1450](../bugs/open/1450-recover-loses-opt-outs-and-profiles.md)) |
+| `recover` allows for a survey of 0.3.0 | Deleted ([bug 1450](../bugs/fixed/1450-recover-loses-opt-outs-and-profiles.md)) |
 | `REFRACT_PUBLIC_ADDRESSES` | Kept. The guide of 0.5.0 offers it as a setting of its own. Without it, a relay that relies on it would stop serving, or let users reach its host. |
 | A profile's optional fields are notes among its texts | Kept, for the reasons below |
 

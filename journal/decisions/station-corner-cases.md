@@ -18,13 +18,13 @@ These add to [station.md](../../docs/station.md) and [silent-taps.md](../../docs
 ## Recovery
 
 `recover` also mends a folder that has lost a key, a profile, the persona or the roots.
-It sends nothing, and keeps the fleet file that it replaces as `fleet.toml.old`. An opt-out that only the folder has is kept, and `apply` sends it. A folder with neither `state.txt` nor `.opt-outs`, as every backup of 0.3.0 is, cannot tell one that reached no node from one that was taken back, and drops both: after `recover`, repeat any `decoy opt-out` that had failed.
+It sends nothing, and keeps the fleet file that it replaces as `fleet.toml.old`. An opt-out that only the folder has is kept, and `apply` sends it.
 If the folder signed a bundle before `recover`, users may hold a later one than the relays do. `apply` then signs another, and `key retire` refuses until it has. The profiles that the folder last listed are kept as earlier ones.
 
 ## Two folders
 
 After `recover --from`, the first change that reaches a relay of the other folder takes in its decoys, their addresses and profiles, and its opt-outs. A decoy that either folder lists is listed,
-unless it has opted out in either. Until then that relay gets no change, and neither it nor a relay that has not answered since can be removed or exported.
+unless either has [refused](refusals.md) it. Until then that relay gets no change, and neither it nor a relay that has not answered since can be removed or exported.
 
 | A command is refused, since | To keep those users | To lock them out |
 |---|---|---|

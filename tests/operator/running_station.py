@@ -89,6 +89,13 @@ class Operator:
             self(*taps_change, ok=False)
         self("recover", "--from=tap0")
 
+    def give_up_a_branch_that_lists_a_decoy(self) -> str:
+        """Returns its name. The chosen branch lacks it."""
+        decoy = self.decoys()[0]
+        self("decoy", "remove", decoy["name"])
+        self.give_up_relays_branch(listing_anew(self, decoy, 1), ["bundle"])
+        return decoy["name"]
+
     def handed_out(self):
         return self("bundle", "show", self.root / "relay0/bundle.txt")
 
@@ -113,10 +120,16 @@ def another_profile(blocks):
     return padded(probed, blocks)
 
 
-def list_anew(ctl, decoy, blocks, ok=True):
-    """Returns the new profile."""
+def listing_anew(ctl, decoy, blocks):
+    """The command that lists it with a new profile."""
     path = ctl.root / "newer"
     path.write_bytes(another_profile(blocks))
     note_passed(ctl.folder, decoy["name"], *decoy["addresses"])
-    ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path, ok=ok)
-    return path.read_bytes()
+    return ["decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path]
+
+
+def list_anew(ctl, decoy, blocks, ok=True):
+    """Returns the new profile."""
+    words = listing_anew(ctl, decoy, blocks)
+    ctl(*words, ok=ok)
+    return words[-1].read_bytes()

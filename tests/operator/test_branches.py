@@ -9,24 +9,25 @@ import pytest
 
 from lab.fleet import NO_NAT, note_passed
 from lab.runtime import wait_until
-from running_station import Operator
+from running_station import Operator, list_anew
 from test_in_force import RELAY, TAP
 from test_refractctl import files, padded
 
 
 @pytest.mark.parametrize("away", [[], ["relay0"]])
 def test_what_a_relay_gave_users_outlives_its_branch(ctl, away):
-    relearned, kept, gone = ctl.decoys()
-    ctl("apply")
+    kept, relearned, gone = ctl.decoys()
+    ctl("decoy", "remove", kept["name"])
     ctl.back_up()
     newer = padded(ctl.folder / relearned["profile"], 1)
     (ctl.folder / "newer").write_bytes(newer)
     with ctl.not_reaching("tap0"):
         ctl("set", relearned["name"], "profile", "newer", ok=False)
+        list_anew(ctl, kept, 1, ok=False)
         ctl("decoy", "opt-out", gone["name"], ok=False)
     ctl.restore()
     with ctl.not_reaching("relay0"):
-        ctl("decoy", "remove", kept["name"], ok=False)
+        ctl("bundle", ok=False)
     ctl("recover", "--from=tap0")
     with ctl.not_reaching(*away):
         ctl("apply", ok=not away)
@@ -41,8 +42,7 @@ def test_what_a_relay_gave_users_outlives_its_branch(ctl, away):
 
 
 def test_a_given_up_relay_that_answers_late_is_not_overwritten(ctl):
-    name = ctl.decoys()[0]["name"]
-    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    name = ctl.give_up_a_branch_that_lists_a_decoy()
     state, held = (ctl.folder / "state.txt").read_text(), files(ctl.root / "relay0")
     slowly = ["strace", "-e", "inject=fsync:delay_exit=300000"]
     with ThreadPoolExecutor() as pool, ctl.not_reaching("relay0"):
@@ -65,11 +65,49 @@ def test_an_address_that_a_relay_gave_users_outlives_its_branch(ctl):
     assert listed["addresses"] == [*decoy["addresses"], "198.19.4.99"]
 
 
-def test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted(ctl):
-    name = ctl.decoys()[0]["name"]
-    ctl.give_up_relays_branch(["bundle"], ["set", name, "unlisted", "true"])
+def passed_decoy(ctl: Operator) -> str:
+    """One that can be listed again with no route to it."""
+    decoy = ctl.decoys()[0]
+    note_passed(ctl.folder, decoy["name"], *decoy["addresses"])
+    return decoy["name"]
+
+
+def test_a_decoy_that_a_relay_has_listed_again_is_not_left_unlisted(ctl):
+    name = passed_decoy(ctl)
+    ctl("set", name, "unlisted", "true")
+    ctl.give_up_relays_branch(["set", name, "unlisted", "false"], ["bundle"])
     ctl("apply")
     assert name in ctl.handed_out()
+
+
+@pytest.mark.parametrize("order, by", [("set {} unlisted true", "the given-up branch"),
+                                       ("decoy remove {}", "the chosen one")])
+def test_a_decoy_that_either_branch_has_dropped_is_not_listed(ctl, order, by):
+    name = passed_decoy(ctl)
+    changes = [order.format(name).split(), ["bundle"]]
+    ctl.give_up_relays_branch(*(changes[::-1] if by == "the chosen one" else changes))
+    ctl("apply")
+    assert name not in ctl.handed_out() and ctl.unlisted_on_nodes() == [[name], [name]]
+    ctl("set", name, "unlisted", "false")
+    assert name in ctl.handed_out()
+
+
+def test_a_consent_that_only_a_tap_saw_end_stays_ended(ctl):
+    """That site's profile has POSTs."""
+    (ctl.folder / "surveys").mkdir()
+    (ctl.folder / "surveys/app.example.json").write_text('{"consent": {"posts": true}}')
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("relay0"):
+        assert "A consent ends" in ctl("decoy", "survey", "app.example", ok=False)
+    ctl.restore()
+    with ctl.not_reaching("tap0"):
+        ctl("bundle", ok=False)
+    ctl("recover", "--from=relay0")
+    # It is not heard again before it is overwritten.
+    (ctl.root / "tap0/state.txt").unlink()
+    ctl("apply")
+    assert "app.example" not in ctl.handed_out() and "opted out" in ctl.handed_out()
 
 
 @pytest.mark.parametrize("port", [8443, 443])
@@ -97,9 +135,8 @@ def test_the_operator_chooses_between_two_ports_of_a_decoy(ctl, port):
 
 @pytest.mark.parametrize("comes_back", [True, False])
 def test_a_given_up_relay_is_neither_removed_nor_exported_unheard(ctl, comes_back):
-    name, fleet = ctl.decoys()[0]["name"], ctl.folder / "fleet.toml"
     ctl("relay", "add", "relay9", "--address", "198.19.129.9", *NO_NAT)
-    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    name, fleet = ctl.give_up_a_branch_that_lists_a_decoy(), ctl.fleet
     assert "--give-up relay0" in ctl("relay", "remove", "relay0", ok=False)
     with ctl.not_reaching("relay0"):
         assert "--give-up relay0" in ctl("export", "relay0", ctl.root / "anew", ok=False)
@@ -133,8 +170,7 @@ def test_an_opt_out_that_reached_only_a_tap_outlives_its_branch(ctl, is_overwrit
 
 
 def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):
-    name = ctl.decoys()[0]["name"]
-    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    name = ctl.give_up_a_branch_that_lists_a_decoy()
     ctl("decoy", "remove", name)
     assert name not in ctl.handed_out()
     ctl("apply")
@@ -142,15 +178,16 @@ def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):
 
 
 def test_a_relay_that_has_another_id_in_a_given_up_branch_keeps_that(ctl):
-    name = ctl.decoys()[0]["name"]
-    ctl("apply")
+    name = passed_decoy(ctl)
+    ctl("set", name, "unlisted", "true")
     ctl.back_up()
     with ctl.not_reaching("tap0"):
-        for words in ("drain relay0 --wait 0", "set relay0 id 70", "resume relay0"):
+        for words in (f"set {name} unlisted false", "drain relay0 --wait 0", "set relay0 id 70",
+                      "resume relay0"):
             ctl(*words.split(), ok=False)
     ctl.restore()
     with ctl.not_reaching("relay0"):
-        ctl("decoy", "remove", name, ok=False)
+        ctl("bundle", ok=False)
     ctl("recover", "--from=tap0")
     ctl("drain", "relay0", "--wait=5")
     for node in ("tap0", "relay0"):
@@ -164,7 +201,7 @@ def forget_revocations(ctl: Operator, *folders: str) -> None:
     for file in (ctl.root / folder / "state.txt" for folder in folders):
         name, body = file.read_text().split("\n", 1)
         state = json.loads(body)
-        for field in ("removed", "last_unnoted_id", "replaced"):
+        for field in ("refusals", "last_unnoted_id"):
             state.pop(field, None)
         body = json.dumps(state, indent=1) + "\n"
         framed = b"".join(len(part).to_bytes(4, "big") + part for part in (b"state", body.encode()))
@@ -188,8 +225,7 @@ def test_a_gap_among_another_branchs_ids_drops_no_tap(ctl: Operator) -> None:
     assert 'name = "east"' in (ctl.root / "relay0/fleet.toml").read_text()
 
 
-@pytest.mark.parametrize("both_old", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 1747"))])
+@pytest.mark.parametrize("both_old", [False, True])
 def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator,
                                                                 both_old: bool) -> None:
     ctl("apply")
@@ -207,7 +243,10 @@ def test_a_gap_among_the_chosen_branchs_ids_drops_no_tap_either(ctl: Operator,
     # Both fail for want of its answer.
     ctl.run("recover", "--from=relay0")
     ctl.run("apply")
-    assert 'name = "east"' in (ctl.root / "relay0/fleet.toml").read_text()
+    east = tomllib.loads((ctl.root / "relay0/fleet.toml").read_text())["tap"][1]
+    # Where it may be the node that was removed, its keys must be of no more use.
+    assert (east["name"], east["id"] == 30) == ("east", not both_old)
+    assert (ctl.folder / "keys/node-east.key").exists() == (not both_old)
 
 
 def test_a_backup_shows_what_a_branch_that_noted_nothing_has_revoked(ctl: Operator) -> None:

@@ -92,6 +92,9 @@ def test_the_newest_profile_of_each_branch_outlives_a_removal(ctl, removed_by):
     ctl("apply")
     if len(removed_by) == 2:
         list_anew(ctl, decoy, 6)
+    elif removed_by:
+        assert ctl.unlisted_on_nodes() == [[decoy["name"]]] * 2
+        ctl("set", decoy["name"], "unlisted", "false")
     present, = ((ctl.folder / table["profile"]).read_bytes() for table in ctl.decoys()
                 if table["name"] == decoy["name"])
     assert {*newest} <= {present, *earlier_on_relay(ctl, decoy["name"])}

@@ -1,6 +1,5 @@
 """However a change is made, it is judged by how it differs from what is in force."""
 
-import fcntl
 import os
 import re
 import shutil
@@ -69,15 +68,6 @@ def test_an_edit_does_not_drop_a_relay_that_is_not_heard(ctl: Operator) -> None:
                    input=f"table ip gone {{ chain in {{ {chain} }}; }}", text=True)
     ctl.fleet.write_text(re.sub(r"\[\[relay\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
     assert "relay0 is in use" in ctl("apply", ok=False)
-
-
-def test_no_change_is_made_beside_a_recorder_of_an_earlier_release(ctl: Operator) -> None:
-    ctl("apply")
-    with (ctl.folder / ".recorder").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        assert "of an earlier release is running" in ctl("apply", ok=False)
-        ctl("stop")
-    ctl("apply")
 
 
 def test_a_spare_follows_its_hosts_egress_addresses(ctl: Operator) -> None:
@@ -180,7 +170,8 @@ def test_only_decoy_remove_ends_an_opt_out(ctl: Operator) -> None:
         ctl.edit("[egress]\n", f"[egress]\nclosed_ports = [{465 + len(lost)}]\n")
         for name in lost:
             (ctl.folder / name).unlink()
-        assert "lost the opt-out of news.example" in ctl("apply")
+        assert "lost the opt-out of news.example" in ctl("decoy", "survey", ok=False)
+        assert "news.example stays opted out" in ctl("apply")
         assert "news.example" not in ctl.handed_out() and "opted out" in ctl.handed_out()
         assert closed_ports(ctl.root / "relay0") == [465 + len(lost)]
     ctl("decoy", "remove", "news.example")
@@ -285,26 +276,6 @@ def test_a_backplane_key_that_both_branches_replaced_is_replaced_again(ctl: Oper
     old = {key.read_text() for key in keys}
     ctl("apply")
     assert keys[0].read_text() == keys[1].read_text() not in old
-
-
-LEASE = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
-
-
-@pytest.mark.parametrize("keyless", [RELAY.format(31, 31), TAP], ids=["a relay", "a tap"])
-def test_a_node_that_takes_no_orders_keeps_no_lease_on(ctl: Operator, keyless: str) -> None:
-    ctl.fleet.write_text((ctl.fleet.read_text() + keyless).replace("[[tap]]", LEASE))
-    ctl("apply")
-    assert 'not_in_series = false\nlease = "none"' in (ctl.root / "tap0/fleet.toml").read_text()
-
-
-def test_apply_does_not_succeed_and_leave_leases_as_they_are(ctl: Operator) -> None:
-    keyless = RELAY.format(31, 31) + TAP + TAP.replace("east", "west").replace("30", "32")
-    ctl.fleet.write_text((ctl.fleet.read_text() + keyless).replace("[[tap]]", LEASE))
-    for words in (["--copied"], []):
-        assert "east, west and spare" in ctl("apply", *words, ok=False)
-        assert ctl.fleet.read_text().count('lease = "fencing"') == 3
-    ctl("apply", "--copied")
-    assert ctl.fleet.read_text().count('not_in_series = false\nlease = "none"') == 3
 
 
 @pytest.mark.parametrize("relay", ["behind", "apart", "apart, as is the folder"])

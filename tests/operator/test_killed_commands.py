@@ -27,8 +27,7 @@ def test_a_removal_that_is_killed_leaves_no_record_to_list_the_site_again_by(ctl
 
 
 def test_taking_in_a_branch_finishes_after_a_kill(ctl):
-    name = ctl.decoys()[0]["name"]
-    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    name = ctl.give_up_a_branch_that_lists_a_decoy()
     for step in itertools.count(1):
         assert ctl.killed(step, "apply")
         if name in (ctl.folder / "fleet.toml").read_text():

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 
 import pytest
@@ -47,7 +48,7 @@ def test_a_folder_is_recovered_after_a_change_that_reached_only_the_taps(ctl, wo
     ctl(*words, ok=False)
     ctl.restore()
     if remedy:
-        assert "--from RELAY" in ctl("recover", ok=False)
+        assert "`recover --from relay0`" in ctl("recover", ok=False)
     ctl("recover", *remedy)
     ctl("apply")
     assert not ctl.states() & {"ahead", "outdated", "down"}
@@ -303,7 +304,28 @@ def test_a_restored_folder_surveys_no_site_before_it_is_recovered(ctl) -> None:
     assert "refractctl recover" in said and "Surveying" not in said
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1450")
+def test_a_restored_folder_that_reaches_no_node_surveys_nothing(ctl) -> None:
+    ctl("apply")
+    ctl.back_up()
+    ctl("decoy", "opt-out", ctl.decoys()[0]["name"])
+    ctl.restore()
+    with ctl.not_reaching("tap0", "relay0"):
+        said = ctl("decoy", "survey", ok=False)
+    assert "no node answers" in said and "Surveying" not in said
+
+
+def test_recover_gives_advice_that_works_if_the_taps_missed_a_rotation(ctl) -> None:
+    ctl("apply")
+    ctl("key", "retire")
+    ctl.back_up()
+    with ctl.not_reaching("tap0"):
+        ctl("key", "rotate", ok=False)
+    ctl.restore()
+    advice, = re.findall("`(recover .*?)`", ctl("recover", ok=False))
+    ctl(*advice.split())
+    ctl("apply")
+
+
 def test_an_unsent_opt_out_of_030_is_kept_though_the_site_has_a_newer_profile(ctl) -> None:
     decoy = ctl.decoys()[0]
     name, backup = decoy["name"], ctl.back_up()
@@ -315,5 +337,4 @@ def test_an_unsent_opt_out_of_030_is_kept_though_the_site_has_a_newer_profile(ct
     ctl.restore()
     ctl("recover")
     ctl("apply")
-    if name in ctl.handed_out():
-        pytest.fail("the opt-out is lost")
+    assert name not in ctl.handed_out()

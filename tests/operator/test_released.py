@@ -16,13 +16,14 @@ RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
             "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3),
             "0.3.0": ("d165-2d7a-d8b5-4ab1-7e1c-5c9b-ce38-5e53", 2, 3),
             "0.4.0": ("eee1-64f1-6023-f1d0-61c5-3fa7-994a-d47b", 2, 3),
-            "0.5.0": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 3)}
+            "0.5.0": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 3),
+            "5b999a08": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 1)}
 # Leases took three taps.
 TAPS = dict.fromkeys(RELEASES, 2) | {"0.5.0": 3}
-CLIENTS_PROFILES = {"0.1.0": 2, "0.2.0": 3, "0.3.0": 3, "0.4.0": 3, "0.5.0": 2}
+CLIENTS_PROFILES = {"0.1.0": 2, "0.2.0": 3, "0.3.0": 3, "0.4.0": 3, "0.5.0": 2, "5b999a08": 0}
 STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00",
              "0.3.0": "2027-01-06 12:00:00", "0.4.0": "2027-01-08 20:00:00",
-             "0.5.0": "2027-01-09 12:00:00"}
+             "0.5.0": "2027-01-09 12:00:00", "5b999a08": "2027-01-10 03:00:00"}
 
 
 def sealed(release, *command):
@@ -73,7 +74,7 @@ def test_the_station_opens_unchanged(stored):
 
 
 def test_every_profile_holds_what_it_did(stored):
-    """shown.txt is what 0.4.0 or 0.5.0 printed: each one's id, and a mean of its draws."""
+    """shown.txt is what a release since 0.4.0 printed: each one's id, and a mean of its draws."""
     files = sorted([*stored.glob("station/**/*.profile"), *stored.glob("client/profiles/*")])
     shown = "".join(ctl(stored, "profile", "show", file) for file in files)
     assert shown == (stored / "shown.txt").read_text()
@@ -126,7 +127,7 @@ def remembered_by_tap(stored):
             for line in record.read_text().splitlines() if not line.startswith("port")}
 
 
-@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0", "0.5.0", "5b999a08"], indirect=True)
 def test_exported_nodes_start_and_take_orders(stored):
     remembered = remembered_by_tap(stored)
     with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=stored,
@@ -173,6 +174,40 @@ def test_a_change_keeps_the_folders_history_and_its_opt_out(stored, mark: str) -
         assert after[field] == before[field], field
     assert f"opted out    {mark}" in ctl(stored, "bundle", "show", "bundle.txt")
     assert contents(stored / "station").items() >= kept.items()
+
+
+def daily_survey(stored) -> str:
+    """It reaches no site."""
+    for key in stored.glob("station/keys/node-*"):
+        key.unlink()
+    return subprocess.run(sealed(stored.name, BIN / "refractctl", "decoy", "survey"),
+                          cwd=stored / "station", capture_output=True, text=True).stdout
+
+
+@pytest.mark.parametrize("stored", ["5b999a08"], indirect=True)
+def test_what_the_operator_had_refused_stays_refused(stored) -> None:
+    """The operator had unlisted one site, and a survey the other, when its consent ended."""
+    for _ in ("as stored", "as migrated"):
+        said = daily_survey(stored)
+        assert "skipped    files.example" in said and "refused    app.example" in said
+    assert "has not consented" in ctl(stored, "set", "app.example", "unlisted", "false")
+    shown = ctl(stored, "bundle", "show", "bundle.txt")
+    assert shown.count("opted out") == 2 and "app.example" not in shown
+    refusals = json.loads((stored / "station/state.txt").read_text().split("\n", 1)[1])["refusals"]
+    assert set(refusals["node"]) == {"relay1 5", "tap1 2", "tap2 3"}
+    assert len(refusals["backplane_key"]) == 1
+
+
+@pytest.mark.parametrize("stored", ["0.5.0"], indirect=True)
+def test_a_site_that_is_unlisted_for_no_stated_reason_is_not_surveyed(stored) -> None:
+    (stored / "station/surveys").mkdir()
+    (stored / "station/surveys/files.example.json").write_text('{"visits": 64}')
+    for name in ("fleet.toml", ".fleet.sent"):
+        file = stored / "station" / name
+        file.write_text(file.read_text().replace('"files.example"\n',
+                                                 '"files.example"\nunlisted = true\n'))
+    (stored / "station/state.txt").unlink()
+    assert "skipped    files.example" in daily_survey(stored)
 
 
 @pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)

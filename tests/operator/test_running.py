@@ -108,21 +108,6 @@ def test_a_node_that_has_lost_its_peers_says_so_and_takes_a_stop(ctl: Operator, 
     assert "handoffs = false" in (ctl.root / node / "fleet.toml").read_text()
 
 
-def test_apply_ends_stored_leases_in_two_steps_once_every_node_answers(ctl: Operator) -> None:
-    def changes() -> int:
-        return len(json.loads((ctl.folder / "state.txt").read_text().split("\n", 1)[1])["earlier"])
-
-    stored = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
-    ctl.edit("[[tap]]", stored)
-    with ctl.not_reaching("relay0"):
-        ctl("apply", ok=False)
-    assert stored in (ctl.root / "tap0/fleet.toml").read_text()
-    before = changes()
-    ctl("apply")
-    assert changes() == before + 2
-    assert 'not_in_series = false\nlease = "none"' in (ctl.root / "tap0/fleet.toml").read_text()
-
-
 def test_a_drain_does_not_carry_a_new_id_along(ctl):
     ctl("apply")
     fleet, held = ctl.folder / "fleet.toml", ctl.on_nodes()

@@ -16,6 +16,6 @@ A `recover` that is killed between replacing `.fleet.sent` and writing the state
 
 **Cost.** A site may have one more earlier profile.
 
-**Since then,** [bug 1450](../open/1450-recover-loses-opt-outs-and-profiles.md) has mended the kill, and taken out the second part of the fix.
+**Since then,** [bug 1450](1450-recover-loses-opt-outs-and-profiles.md) has mended the kill, and taken out the second part of the fix.
 
 **Test.** `test_recover_keeps_the_profiles_of_a_bundle_that_no_node_got`.

@@ -12,7 +12,6 @@
 #include "apps/refractctl/pools.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
-#include "apps/refractctl/recorder_lock.hpp"
 #include "apps/refractctl/site_records.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
 #include "wire/error.hpp"
@@ -64,30 +63,17 @@ void note_keys(const FleetFiles& files, const Change& change, Release& release) 
   }
   // An earlier one may have been stolen.
   const std::string backplane = FleetFiles::key_file("backplane");
-  if (change.last.files.contains(backplane) && !change.files.contains(backplane) &&
-      change.last.files.at(backplane) != state.files.at(backplane)) {
+  const auto old = change.last.files.find(backplane);
+  if (old == change.last.files.end() || old->second == state.files.at(backplane)) {
+    return;
+  }
+  if (!change.files.contains(backplane)) {
     throw Error(
         "{} is not the key that the nodes were given; run `refractctl recover`, or `key "
         "replace-backplane` again if that was cut short",
         backplane);
   }
-}
-
-void note_revoked(const Change& change, const config::Fleet& fleet, State& state) {
-  Revoked& revoked = state.revoked;
-  for (const config::Node& node : change.in_force.nodes()) {
-    revoked.nodes.emplace(node.name, node.id);
-    if (change.last.id.empty()) {
-      revoked.last_unnoted_id = std::max<unsigned>(revoked.last_unnoted_id, node.id);
-    }
-  }
-  for (const config::Node& node : fleet.nodes()) {
-    revoked.nodes.erase({node.name, node.id});
-  }
-  const auto old = change.last.files.find(FleetFiles::key_file("backplane"));
-  if (old != change.last.files.end() && old->second != state.files.at(old->first)) {
-    revoked.backplane_keys.insert(old->second);
-  }
+  state.refusals.say(No::kBackplaneKey, old->second, change.intent.mark);
 }
 
 // Deletions go with the fleet file that calls for them: a site's record that stayed would have a
@@ -167,8 +153,8 @@ void finish_deletions(const FleetFiles& files) {
 // Cut short anywhere, this leaves a folder that the next command checks and sends. The bundle
 // comes after the state, so that the state knows of every bundle. Pools come before it, since
 // only the old state tells which batches are stale.
-std::vector<io::FileWrite> writes_of(const FleetFiles& files, const State& last,
-                                     const Release& release, const Contents& changed) {
+std::vector<io::FileWrite> writes_of(const FleetFiles& files, const Release& release,
+                                     const Contents& changed) {
   std::vector<io::FileWrite> writes = replace_fleet_file(files, release, changed);
   const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
     if (files.read(file) != content) {
@@ -188,8 +174,7 @@ std::vector<io::FileWrite> writes_of(const FleetFiles& files, const State& last,
   if (replaces_sent) {
     write(kReplacedName, io::content_hash(*sent));
   }
-  write(kOptOutsName, note_opt_outs(files, release.fleet, last, release.state));
-  write(FleetFiles::kStateName, release.state.text());
+  write(FleetFiles::kStateName, release.state.text);
   if (release.last_switch != Switch()) {
     write(FleetFiles::kSwitchName, release.last_switch.text());
   }
@@ -213,16 +198,19 @@ struct Prepared {
 // locked out.
 Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_keys) {
   const std::string name = files.fleet_path().string();
-  Prepared next{{change.state, latest_switch(Switch::of(files), change.nodes)}};
+  Prepared next{{change.state, latest_switch(read_switch(files), change.nodes)}};
   Release& release = next.release;
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
-  keep_ended_consents(files, change, text, changed);
+  Intent intent = change.intent;
+  keep_to_consents(files, change, text, intent);
   const std::set<std::string> relearned =
       keep_replaced_profiles(files, change, text, state, changed);
   hold_new_taps_back(files, change, text);
-  keep_spares_alike(files, change.in_force, text);
+  News news;
+  keep_spares_alike(change.in_force, text, news);
+  tell(news);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
   for (const auto& [relay, id] : state.unheard) {
@@ -231,11 +219,12 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
     }
   }
   require_safe(files, change, fleet);
+  note_refusals(change.in_force, fleet, intent, state.refusals);
   note_former_starters(files, fleet, change.state, state);
   if (fleet.handoffs == release.last_switch.stopped) {
     // False is an order to stop, unless the nodes have been started since it was written.
-    if (!fleet.handoffs && !Switch::of(files).stopped) {
-      release.last_switch = release.last_switch.then(true);
+    if (!fleet.handoffs && !read_switch(files).stopped) {
+      release.last_switch = next_switch(release.last_switch, true);
     } else {
       fleet.handoffs = !fleet.handoffs;
       release.fleet_text = with_handoffs(release.fleet_text, fleet.handoffs, name);
@@ -253,14 +242,13 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   check_new_addresses(files, fleet, change.last, change.nodes);
   close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
   follow_removed_sites(files, change.in_force, fleet, changed);
-  note_unlisted_by_hand(files, change.in_force, fleet, changed);
   revoke_node_keys(files, change.in_force, fleet, Moves::kProposed, changed);
   const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
     return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);
   };
   const bool has_new_opt_out = lacks_opt_out(last_sent(files)) ||
                                std::ranges::any_of(change.nodes, lacks_opt_out, &Holding::fleet);
-  note_ended_consents(files, fleet, changed, state);
+  note_ended_consents(files, fleet, changed, intent.mark, state);
   station.opt_outs = marks_for_bundle(fleet, state);
   const bool is_handed_out = std::ranges::any_of(change.nodes, [&](const Holding& held) {
     return fleet.is_relay(held.node) && held.in_force.contains(FleetFiles::kBundleName);
@@ -285,17 +273,16 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
     }
   }
   note_keys(files, change, release);
-  note_revoked(change, fleet, state);
   for (const config::Fleet* listing : {&change.fleet, &std::as_const(fleet)}) {
     for (const config::Node& node : listing->nodes()) {
       state.last_id = std::max<unsigned>(state.last_id, node.id);
     }
   }
   if (state != change.last) {
-    state.advance(files);
+    state.advance(files.key("publisher"));
   }
 
-  next.writes = writes_of(files, change.last, release, changed);
+  next.writes = writes_of(files, release, changed);
   return next;
 }
 
@@ -334,11 +321,14 @@ Change begin(const FleetFiles& files, std::vector<Holding> nodes,
   config::FleetText text(as_read, name);
   const State last = read_state(files);
   require_current(last, files.fleet(), nodes);
-  State state = last;
-  Contents taken;
   config::Fleet in_force = fleet_in_force(files, last, nodes);
-  restore_opt_outs(in_force, text);
-  take_in_given_up(files, nodes, forgone, text, state, taken);
+  State state = migrated(files, in_force, last);
+  Contents taken;
+  News news;
+  heed_given_up(files, nodes, state);
+  enforce(state.refusals, in_force, text, taken, news);
+  take_in_given_up(files, nodes, forgone, text, state, taken, news);
+  tell(news);
   return {config::parse_fleet(text.text(), name),
           std::move(in_force),
           last,
@@ -346,7 +336,8 @@ Change begin(const FleetFiles& files, std::vector<Holding> nodes,
           as_read,
           text,
           taken,
-          state};
+          state,
+          {new_mark()}};
 }
 
 // Whether the folder has been edited since its last change, or that change was cut short.
@@ -421,11 +412,10 @@ void require_current(const State& state, const config::Fleet& fleet,
 bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving,
                 const std::set<std::string>& forgone) {
   const FolderLock lock(files);
-  require_no_old_recorder(files, lock);
   std::vector<config::Node> staying = files.fleet().nodes();
   std::erase_if(staying, [&](const config::Node& node) { return node.name == leaving; });
   Change change = begin(files, visit(files, staying), forgone);
-  change.removes = leaving;
+  change.intent.removes = leaving;
   edit(change);
   Prepared saved = save(files, change, false);
   bool delivered = deliver(files, saved.release);

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "apps/refractctl/delivery.hpp"
-#include "config/fleet_text.hpp"
+#include "changes/edits.hpp"
 #include "io/station/descriptor.hpp"
 
 namespace refract::ctl {
@@ -26,7 +26,7 @@ class FolderLock {
 struct Change {
   // As things were. The fleet already has what was taken in from a branch that was given up.
   const config::Fleet fleet;
-  // That fleet may have been edited by hand, and this has not; see in_force.hpp.
+  // That fleet may have been edited by hand, and this has not; see changes/edits.hpp.
   const config::Fleet in_force;
   const State last;
   const std::vector<Holding> nodes;
@@ -36,13 +36,11 @@ struct Change {
   config::FleetText text;
   Contents files;
   State state;
+  Intent intent;
   // Has a bundle signed, even if it says nothing new.
   std::optional<std::chrono::days> bundle_life;
   // Without this, no station key leaves the fleet file.
   bool retires = false;
-  // The node or site that the command removes by name. No other may lose its opt-out, or leave
-  // while it is in use.
-  std::string removes;
   // The operator's word that the nodes that take no orders have the newest key.
   // It lets a station with such nodes change its key; there is no gain to measure. Off, since a
   // wrong word locks users out. Give it once the key has been copied to each of them. See

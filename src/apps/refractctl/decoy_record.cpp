@@ -1,14 +1,15 @@
 // refractctl decoy record, and decoy add-batch
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
 #include <atomic>
 #include <thread>
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/pools.hpp"
-#include "apps/refractctl/recorder_lock.hpp"
-#include "apps/refractctl/site_survey.hpp"
+#include "apps/refractctl/site_records.hpp"
 #include "config/section.hpp"
 #include "io/survey/browsing.hpp"
 
@@ -39,7 +40,7 @@ void report(std::string_view verdict, const std::string& host, const std::string
 }
 
 SiteRecord record_of(const io::FleetFiles& files, const std::string& host) {
-  const auto text = files.read(record_name(host));
+  const auto text = read_record(files, read_unchecked_state(files), host);
   if (!text) {
     throw Error(
         "{} was not listed by a survey, so a crawler's visits may not be like its profile's; "
@@ -121,6 +122,17 @@ void record_round(const io::FleetFiles& files, const Options& options) {
     throw Error("{} of {} sites got no new batch", batches.size() - added, batches.size());
   }
   require_delivered(delivered);
+}
+
+// A second recorder would double the load on the sites.
+io::Descriptor lock_recorder(const io::FleetFiles& files) {
+  const io::Path path = files.resolve(".recorder");
+  io::Descriptor lock(io::checked(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
+                                  "open " + path.string()));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error("another `refractctl decoy record` is running in this folder");
+  }
+  return lock;
 }
 
 void record(const io::FleetFiles& files, Options options) {

@@ -13,6 +13,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/in_force.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_lists.hpp"
 #include "apps/refractctl/site_records.hpp"
@@ -29,8 +30,6 @@ namespace {
 
 // A site that cannot be judged for so long is gone, or its profile goes stale unseen.
 constexpr std::chrono::days kLongestFailure{7};
-// As a record's profile: whichever is listed must be learned again.
-constexpr const char* kNoProfile = "none";
 
 int64_t today() { return io::wall_now().time_since_epoch() / 1s; }
 
@@ -80,10 +79,11 @@ struct Job {
   }
 };
 
-Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
+Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const State& state,
+            const std::string& host) {
   const config::Decoy* table = fleet.find_decoy(host);
   return {host, table != nullptr ? std::optional(*table) : std::nullopt,
-          files.read(record_name(host))};
+          read_record(files, state, host)};
 }
 
 // A survey takes minutes, in which somebody may have given the site other orders.
@@ -202,7 +202,9 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
                          is_up_to_standard(stored, examiner.persona);
   const auto require_consent = [&] {
     if (record && record->consent.posts &&
-        !parse_record(files.read(record_name(job.host))).value_or(SiteRecord()).consent.posts) {
+        !parse_record(read_record(files, read_unchecked_state(files), job.host))
+             .value_or(SiteRecord())
+             .consent.posts) {
       throw Error("its consent has ended");
     }
   };
@@ -282,7 +284,7 @@ void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Exa
         std::ranges::count(jobs, host, &Job::host) > 0) {
       continue;
     }
-    if (Job job = job_for(files, examiner.fleet, host); !job.table && !job.record) {
+    if (Job job = job_for(files, examiner.fleet, state, host); !job.table && !job.record) {
       job.embedding = embedding;
       report(job, "found", fmt::format("pages of {} embed its files", embedding.site));
       more.push_back(std::move(job));
@@ -311,30 +313,32 @@ void compare(std::vector<Job>& jobs) {
   }
 }
 
-void note_findings(Change& change, const Job& job, bool is_unlisted) {
+void note_findings(Change& change, const Job& job) {
   const std::optional<SiteRecord> old = parse_record(job.record);
   if (job.is_by_hand || !(job.found || old)) {
     return;
   }
   SiteRecord record = job.found ? job.found->record : old.value();
-  record.listed = job.passed() || (job.listed() ? !is_unlisted : old && old->listed);
   if (job.passed()) {
     record.failing = 0;
   } else if (record.failing == 0 && job.stands_out) {
     record.failing = today();
+  }
+  if (record.consent.posts) {
+    change.state.refusals.take_back(No::kConsent, job.host);
   }
   put_record(change.files, job.host, record);
 }
 
 // Returns false if the job's findings had to be dropped.
 bool save(const io::FleetFiles& files, Change& change, const Job& job) {
-  if (is_overtaken(job, job_for(files, change.fleet, job.host))) {
+  if (is_overtaken(job, job_for(files, change.fleet, change.state, job.host))) {
     report(job, "skipped", "another command changed it meanwhile");
     return false;
   }
   // A site that was listed by hand may be sound though a crawler cannot learn it.
-  const bool unlists = job.to_unlist() && (job.record || job.is_by_hand) && !job.is_spared();
-  if (unlists) {
+  if (job.to_unlist() && (job.record || job.is_by_hand) && !job.is_spared()) {
+    change.intent.unfit.insert(job.host);
     change.text.set(job.host, {"unlisted", "true"});
     report(job, "unlisted", job.is_by_hand ? "`refractctl decoy add` lists it again" : "");
   } else if (job.listed() ? job.moved() || job.learned() : job.passed()) {
@@ -342,7 +346,7 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job) {
                {job.host, job.addresses(), std::string(as_text(job.found->profile)),
                 std::to_string(job.found->record.port)});
   }
-  note_findings(change, job, unlists);
+  note_findings(change, job);
   return true;
 }
 
@@ -383,44 +387,61 @@ void check_consent(const Examiner& examiner, Options& options) {
 // This is saved at once, since the survey may fail, and another may be posting just now.
 // Returns the lock for relearning, if a consent has ended.
 io::Descriptor end_consents(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
-  const auto consenting = [&](const std::string& host) {
-    const auto record = parse_record(files.read(record_name(host)));
-    return record && record->consent.posts ? record : std::nullopt;
-  };
-  if (std::ranges::none_of(hosts,
-                           [&](const std::string& host) { return consenting(host).has_value(); })) {
+  const State state = read_unchecked_state(files);
+  std::vector<std::string> consenting;
+  std::ranges::copy_if(hosts, std::back_inserter(consenting), [&](const std::string& host) {
+    return parse_record(read_record(files, state, host)).value_or(SiteRecord()).consent.posts;
+  });
+  if (consenting.empty()) {
     return io::Descriptor();
   }
   io::Descriptor relearning = lock_for_relearning(files);
   // A node that misses this change is reported with the next.
   std::ignore = try_change(files, [&](Change& change) {
-    for (const std::string& host : hosts) {
-      if (auto record = consenting(host)) {
-        record->consent = {};
-        record->profile = kNoProfile;
-        put_record(change.files, host, *record);
-        change.state.ended_consents.try_emplace(host);
-      }
+    for (const std::string& host : consenting) {
+      change.state.refusals.say(No::kConsent, host, change.intent.mark);
     }
   });
   fmt::print("A consent ends. If this survey is cut short, run it again, or `refractctl apply`.\n");
   return relearning;
 }
 
+// A restored folder does not know which sites have withdrawn since, and an editor's older copy of
+// the fleet file has lost them.
+void require_informed(const io::FleetFiles& files, const config::Fleet& fleet, const State& state,
+                      const std::vector<Holding>& nodes) {
+  require_current(state, fleet, nodes);
+  if (std::ranges::any_of(nodes, [&](const Holding& held) { return files.exported(held.node); }) &&
+      std::ranges::all_of(nodes, [](const Holding& held) { return held.failure.has_value(); })) {
+    throw Error(
+        "no node answers, so this folder may lack a site's opt-out; survey once `refractctl "
+        "status` shows one running");
+  }
+  for (const std::string& host : state.refusals.standing(No::kOptOut)) {
+    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
+      throw Error("{} has lost the opt-out of {}; run `refractctl apply`",
+                  io::FleetFiles::kFleetName, host);
+    }
+  }
+}
+
 std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::string>& hosts,
                           bool by_name) {
   const FolderLock lock(files);
   const config::Fleet fleet = files.fleet();
-  const State state = read_state(files);
-  // A restored folder does not know which sites have withdrawn since.
-  require_current(state, fleet, visit(files, fleet.nodes()));
+  const std::vector<Holding> nodes = visit(files, fleet.nodes());
+  State state = read_state(files);
+  const config::Fleet in_force = fleet_in_force(files, state, nodes);
+  state = migrated(files, in_force, state);
+  require_informed(files, fleet, state, nodes);
+  // The fleet file may have been edited since.
+  note_refusals(in_force, fleet, {}, state.refusals);
   std::vector<Job> jobs;
   for (const std::string& host : hosts) {
-    Job job = job_for(files, fleet, host);
+    Job job = job_for(files, fleet, state, host);
     job.in_use = job.table || job.record || state.former.contains(host);
     job.is_by_hand = !by_name && !job.record;
-    if (!by_name && job.table && job.table->unlisted &&
-        parse_record(job.record).value_or(SiteRecord()).listed) {
+    if (!by_name && state.refusals.stands(No::kListing, host)) {
       report(job, "skipped", "it was unlisted by hand; a survey by name lists it again");
     } else if (!job.is_by_hand || job.listed()) {
       jobs.push_back(std::move(job));

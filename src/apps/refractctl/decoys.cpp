@@ -40,9 +40,9 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
       }
       forget_survey(change, listing.host);
       // This command is the operator's word that the site has consented.
-      if (change.state.ended_consents.contains(listing.host) &&
+      if (change.state.refusals.stands(No::kConsent, listing.host) &&
           !file_holds_only_get(listing.profile)) {
-        change.state.ended_consents.erase(listing.host);
+        change.state.refusals.take_back(No::kConsent, listing.host);
       }
     }
   });
@@ -55,7 +55,7 @@ void remove_decoy(const io::FleetFiles& files, const std::string& host) {
                               &config::Bundle::Decoy::name) > 0;
   };
   change_fleet(files, [&](Change& change) {
-    change.removes = host;
+    change.intent.removes = host;
     // A site can be in the surveys' care and have no table.
     if (lists(change.fleet) || !(exists(files.resolve(record_name(host))) ||
                                  change.lingers(files, lists) || is_bundled())) {
@@ -113,6 +113,8 @@ void opt_out(const io::FleetFiles& files, const std::string& host) {
       fmt::print("No decoy has that name. None can be listed under it from now on.\n");
     }
     opt_out_in(change.text, change.fleet, host);
+    // Also if it had opted out before, since another folder may have taken that back.
+    change.state.refusals.say(No::kOptOut, host, change.intent.mark);
     forget_survey(change, host);
   });
   require_left_alone(files, host);
@@ -154,14 +156,6 @@ void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& dec
   }
   std::ranges::for_each(settings,
                         [&](const auto& setting) { change.text.set(old->name, setting); });
-}
-
-void opt_out_in(FleetText& text, const config::Fleet& fleet, std::string_view host) {
-  if (const config::Decoy* known = fleet.find_decoy(host)) {
-    text.set(known->name, {"opted_out", "true"});
-  } else {
-    text.add("decoy", {{"name", config::quoted_value(host)}, {"opted_out", "true"}});
-  }
 }
 
 void add_decoys(CLI::App& app) {

@@ -17,7 +17,4 @@ std::vector<std::string> texts_of(const std::vector<IpAddress>& addresses);
 // Lists a decoy, or changes one that the fleet file has. Throws Error if it has opted out.
 void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& decoy);
 
-// `fleet` is what `text` says.
-void opt_out_in(config::FleetText& text, const config::Fleet& fleet, std::string_view host);
-
 }  // namespace refract::ctl

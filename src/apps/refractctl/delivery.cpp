@@ -73,7 +73,7 @@ std::vector<File> own_files(const Release& release, const Holding& held) {
     fmt::print("{} stays stopped until you run `refractctl start`.\n", held.node.name);
   }
   std::vector<File> list{
-      {FleetFiles::kStateName, release.state.text()},
+      {FleetFiles::kStateName, release.state.text},
       {FleetFiles::kFleetName,
        on == release.fleet.handoffs ? release.fleet_text : with_handoffs(release.fleet_text, on)}};
   if (order != Switch()) {

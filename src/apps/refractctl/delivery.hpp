@@ -10,15 +10,7 @@ struct File {
   std::string hash = io::content_hash(content);
 };
 
-// By name. Nothing stands for a file that is deleted.
-using Contents = std::map<std::string, std::optional<std::string>>;
-
-// A site has a record for as long as surveys look after it, listed or not.
-inline std::string record_name(std::string_view host) {
-  return fmt::format("surveys/{}.json", host);
-}
-
-// The sites that have one, in order.
+// The sites that have a record, in order.
 std::vector<std::string> surveyed_hosts(const io::FleetFiles& files);
 
 // All that nodes are sent for this fleet, but for the fleet file: the keys, profiles, records of

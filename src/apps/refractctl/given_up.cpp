@@ -6,6 +6,7 @@
 #include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "changes/migration.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -16,15 +17,20 @@ using config::quoted_value;
 using io::FleetFiles;
 
 // A node's files, as far as its state vouches for them.
-class Branch {
+class GivenUp {
  public:
-  Branch(const FleetFiles& folder, const Holding& held)
+  GivenUp(const FleetFiles& folder, const Holding& held)
       : folder_(folder),
         held_(held),
         state_(parse_state(folder, fetch(folder, held.node, FleetFiles::kStateName))) {
     if (state_.id != held.state) {
       throw Error("its {} is not the one that it named", FleetFiles::kStateName);
     }
+    const auto read_record = [&](const std::string& name) {
+      const bool has_it = held.fleet->is_relay(held.node) && state_.files.contains(name);
+      return has_it ? std::optional(read(name)) : std::nullopt;
+    };
+    migrate_sites(fleet(), read_record, state_);
   }
 
   [[nodiscard]] const State& state() const { return state_; }
@@ -56,49 +62,24 @@ std::string quoted_addresses(const std::vector<IpAddress>& addresses) {
   return quoted_list(texts_of(addresses));
 }
 
-// The union of the folder and the branches that it takes in. It writes and says nothing until
-// finish().
+// The union of the folder and the branches that it takes in. It writes nothing until finish().
 class Union {
  public:
-  Union(const FleetFiles& folder, config::FleetText& text, State& state, Contents& files)
-      : folder_(folder), text_(text), state_(state), files_(files) {}
-
-  void add_opt_outs(const Branch& branch) {
-    const config::Fleet fleet = parsed();
-    for (const config::Decoy& theirs : branch.fleet().opted_out) {
-      if (std::ranges::count(fleet.opted_out, theirs.name, &config::Decoy::name) == 0) {
-        news_ += fmt::format("{} stays opted out.\n", theirs.name);
-      }
-      opt_out_in(text_, fleet, theirs.name);
-      files_[record_name(theirs.name)] = std::nullopt;
-    }
-    for (const auto& [host, marks] : branch.state().starters) {
-      state_.starters[host].insert(marks.begin(), marks.end());
-    }
-    for (const auto& [host, marks] : branch.state().ended_consents) {
-      if (fleet.find_decoy(host) == nullptr) {
-        state_.ended_consents[host].insert(marks.begin(), marks.end());
-      }
-    }
-    for (const auto& [host, hashes] : branch.state().former) {
-      state_.former[host] = interleaved(state_.former[host], hashes);
-    }
-  }
+  Union(const FleetFiles& folder, config::FleetText& text, State& state, Contents& files,
+        News& news)
+      : folder_(folder), text_(text), state_(state), files_(files), news_(news) {}
 
   // Returns what has no union.
-  std::vector<std::string> add_decoys(const Branch& branch) {
+  std::vector<std::string> add_decoys(const GivenUp& branch) {
     const config::Fleet fleet = parsed();
     const config::Fleet other = branch.fleet();
     for (const std::vector<config::Decoy>* list : {&other.decoys, &other.unlisted}) {
-      for (const config::Decoy& theirs : *list) {
+      for (config::Decoy theirs : *list) {
+        theirs.unlisted |= state_.refusals.stands(No::kListing, theirs.name);
         add_decoy(fleet, branch, theirs);
       }
     }
     return std::exchange(clashes_, {});
-  }
-
-  void note_loss(std::string_view node, std::string_view what) {
-    news_ += fmt::format("Gave up what {} may have given users: {}.\n", node, what);
   }
 
   void finish() const {
@@ -106,7 +87,6 @@ class Union {
     for (const auto& [name, content] : copies_) {
       io::write_file(folder_.resolve(name), content);
     }
-    fmt::print("{}", news_);
   }
 
  private:
@@ -120,7 +100,7 @@ class Union {
   }
 
   // Returns the name that a profile of the branch has in the folder.
-  std::string copy_of(const Branch& branch, const std::string& name) {
+  std::string copy_of(const GivenUp& branch, const std::string& name) {
     const std::string& hash = branch.state().files.at(name);
     std::string copy = archive_name(hash);
     if (io::content_hash(read(copy)) != hash) {
@@ -139,7 +119,7 @@ class Union {
     return !flaw;
   }
 
-  void add_decoy(const config::Fleet& fleet, const Branch& branch, const config::Decoy& theirs) {
+  void add_decoy(const config::Fleet& fleet, const GivenUp& branch, const config::Decoy& theirs) {
     const config::Decoy* table = fleet.find_decoy(theirs.name);
     if (table != nullptr && table->opted_out) {
       for (const std::string& name : profiles_of(theirs)) {
@@ -157,7 +137,7 @@ class Union {
     }
     if (!theirs.unlisted && ours->unlisted && is_playable(fleet, ours->name, ours->profile)) {
       text_.set(ours->name, {"unlisted", "false"});
-      news_ += fmt::format("Listed {} again, since users may depend on it.\n", ours->name);
+      news_.note("Listed {} again, since users may depend on it.", ours->name);
     }
     add_addresses(theirs, *ours);
     add_profiles(branch, theirs, *ours);
@@ -172,7 +152,7 @@ class Union {
     }
   }
 
-  std::optional<config::Decoy> add_table(const config::Fleet& fleet, const Branch& branch,
+  std::optional<config::Decoy> add_table(const config::Fleet& fleet, const GivenUp& branch,
                                          const config::Decoy& theirs) {
     config::Decoy kept = theirs;
     kept.profile = copy_of(branch, theirs.profile);
@@ -189,7 +169,7 @@ class Union {
     if (kept.unlisted) {
       text_.set(kept.name, {"unlisted", "true"});
     }
-    news_ += fmt::format("Took in {}, since users may depend on it.\n", kept.name);
+    news_.note("Took in {}, since users may depend on it.", kept.name);
     return kept;
   }
 
@@ -198,8 +178,8 @@ class Union {
     for (const IpAddress& address : theirs.addresses) {
       if (std::ranges::count(addresses, address) == 0) {
         addresses.push_back(address);
-        news_ += fmt::format("Took in the address {} of {}, since users may depend on it.\n",
-                             address.to_string(), ours.name);
+        news_.note("Took in the address {} of {}, since users may depend on it.",
+                   address.to_string(), ours.name);
       }
     }
     if (addresses != ours.addresses) {
@@ -207,7 +187,7 @@ class Union {
     }
   }
 
-  void add_profiles(const Branch& branch, const config::Decoy& theirs, const config::Decoy& ours) {
+  void add_profiles(const GivenUp& branch, const config::Decoy& theirs, const config::Decoy& ours) {
     std::set<std::string> played;
     for (const std::string& name : profiles_of(ours)) {
       played.insert(archive_name(io::content_hash(read(name))));
@@ -228,17 +208,20 @@ class Union {
   config::FleetText& text_;
   State& state_;
   Contents& files_;
+  News& news_;
   // The profiles that the folder lacks, by their names in it.
   std::map<std::string, std::string> copies_;
   std::vector<std::string> clashes_;
-  std::string news_;
 };
 
-// Returns what could not be taken in, or nothing. Throws Error if the node does not hand it over.
-std::string take_in(const FleetFiles& folder, const Holding& held, bool is_relay, Union& all) try {
-  const Branch branch(folder, held);
-  all.add_opt_outs(branch);
-  return is_relay ? absl::StrJoin(all.add_decoys(branch), "; ") : "";
+bool is_given_up(const Holding& held, const State& state) {
+  return held.fleet && state.given_up.contains(held.state);
+}
+
+// Throws Error if the node does not hand over what `use` asks for.
+void open_branch(const FleetFiles& folder, const Holding& held,
+                 const std::function<void(const GivenUp&)>& use) try {
+  use(GivenUp(folder, held));
 } catch (const Error& error) {
   throw Error(
       "nothing was changed: {0} may hold decoys or opt-outs that this folder lacks, but {1}; to "
@@ -267,46 +250,60 @@ void strike_off_heard(const std::vector<Holding>& nodes, State& state) {
 void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes, State& state) {
   std::vector<config::Relay> relays = fleet.relays;
   for (const Holding& held : nodes) {
-    if (held.fleet && state.given_up.contains(held.state)) {
+    if (is_given_up(held, state)) {
       std::ranges::copy(held.fleet->relays, std::back_inserter(relays));
     }
   }
   for (const config::Relay& relay : relays) {
-    if (!state.revoked.has(relay)) {
+    if (!state.refusals.has_removed(relay)) {
       state.unheard.try_emplace(relay.name);
     }
   }
   strike_off_heard(nodes, state);
 }
 
+void heed_given_up(const FleetFiles& folder, const std::vector<Holding>& nodes, State& state) {
+  for (const Holding& held : nodes) {
+    if (is_given_up(held, state)) {
+      open_branch(folder, held, [&](const GivenUp& branch) {
+        state.heed(branch.state());
+        for (const auto& [host, hashes] : branch.state().former) {
+          state.former[host] = interleaved(state.former[host], hashes);
+        }
+      });
+    }
+  }
+}
+
 void take_in_given_up(const FleetFiles& folder, const std::vector<Holding>& nodes,
                       const std::set<std::string>& forgone, config::FleetText& text, State& state,
-                      Contents& files) {
-  Union all(folder, text, state, files);
+                      Contents& files, News& news) {
+  Union all(folder, text, state, files, news);
   for (const Holding& held : nodes) {
-    if (!held.fleet || !state.given_up.contains(held.state)) {
+    if (!is_given_up(held, state) || !held.fleet->is_relay(held.node)) {
       continue;
     }
     const std::string& name = held.node.name;
-    const bool is_relay = held.fleet->is_relay(held.node);
-    if (const std::string clashes = take_in(folder, held, is_relay, all); !clashes.empty()) {
-      if (!forgone.contains(name)) {
-        throw Error(
-            "nothing was changed: {0} has given users what this folder cannot keep beside its own: "
-            "{1}. Edit {2} to match and run `refractctl apply`, or lock those users out with "
-            "`refractctl apply --give-up {0}`",
-            name, clashes, FleetFiles::kFleetName);
-      }
-      all.note_loss(name, clashes);
+    std::string clashes;
+    open_branch(folder, held, [&](const GivenUp& branch) {
+      clashes = absl::StrJoin(all.add_decoys(branch), "; ");
+    });
+    if (!clashes.empty() && !forgone.contains(name)) {
+      throw Error(
+          "nothing was changed: {0} has given users what this folder cannot keep beside its own: "
+          "{1}. Edit {2} to match and run `refractctl apply`, or lock those users out with "
+          "`refractctl apply --give-up {0}`",
+          name, clashes, FleetFiles::kFleetName);
     }
-    if (is_relay) {
-      state.given_up.erase(held.state);
+    if (!clashes.empty()) {
+      news.note("Gave up what {} may have given users: {}.", name, clashes);
     }
+    state.given_up.erase(held.state);
   }
   strike_off_heard(nodes, state);
   for (const std::string& name : forgone) {
     if (state.unheard.erase(name) > 0) {
-      all.note_loss(name, "it can now be removed or exported");
+      news.note("Gave up what {} may have given users: it can now be removed or exported.", name);
     }
   }
   all.finish();

@@ -15,12 +15,15 @@ namespace refract::ctl {
 // up, or did not say.
 void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes, State& state);
 
-// Adds to `text` and `files` the decoys, addresses, profiles and opt-outs of each relay whose state
-// was given up, and strikes that state off; and the opt-outs of each such tap. Throws Error if
-// something cannot be taken in, unless its node is among the `forgone`.
+// Adds to `state` what each node has refused whose state was given up, and its former profiles.
+void heed_given_up(const io::FleetFiles& folder, const std::vector<Holding>& nodes, State& state);
+
+// Adds to `text` and `files` the decoys, addresses and profiles of each such relay, and strikes its
+// state off. It lists no site that has been refused. Throws Error if something cannot be taken in,
+// unless its node is among the `forgone`.
 void take_in_given_up(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
                       const std::set<std::string>& forgone, config::FleetText& text, State& state,
-                      Contents& files);
+                      Contents& files, News& news);
 
 // Throws Error if the node is a relay whose state was given up, and is not struck off yet.
 void require_taken_in(const State& state, const config::Fleet& fleet, const Holding& held);

@@ -11,7 +11,7 @@ using io::FleetFiles;
 // A node that answers with a failure may still have taken the order, so the folder notes it anyway.
 std::vector<Holding> switch_nodes(const FleetFiles& files, const Switch& order) {
   return visit_all(files, [&](Holding& held) {
-    held.last_switch = std::max(order, held.last_switch.then(order.stopped));
+    held.last_switch = std::max(order, next_switch(held.last_switch, order.stopped));
     send_switch(files, held, held.last_switch);
   });
 }
@@ -34,7 +34,7 @@ void note(const FleetFiles& files, const Switch& given, const std::vector<Holdin
 }  // namespace
 
 void stop_handoffs(const FleetFiles& files) {
-  const auto next_order = [&] { return Switch::of(files).then(true); };
+  const auto next_order = [&] { return next_switch(read_switch(files), true); };
   // The command that holds the folder may be slow, and may be a `start`.
   const FolderLock lock(files, [&] { switch_nodes(files, next_order()); });
   const Switch order = next_order();
@@ -58,7 +58,7 @@ void stop_handoffs(const FleetFiles& files) {
 
 void start_handoffs(const FleetFiles& files) {
   const FolderLock lock(files);
-  const Switch order = Switch::of(files).then(false);
+  const Switch order = next_switch(read_switch(files), false);
   const std::vector<Holding> nodes = switch_nodes(files, order);
   const bool all = report_failures(files, nodes);
   note(files, order, nodes, all);

@@ -2,7 +2,7 @@
 
 // Asking nodes what they hold.
 
-#include "apps/refractctl/state.hpp"
+#include "apps/refractctl/folder.hpp"
 #include "io/station/control.hpp"
 
 namespace refract::ctl {

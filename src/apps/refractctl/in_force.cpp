@@ -1,6 +1,5 @@
 #include "apps/refractctl/in_force.hpp"
 
-#include "apps/refractctl/decoys.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -12,17 +11,6 @@ std::optional<config::Node> find_node(const config::Fleet& fleet, const std::str
   const std::vector<config::Node> nodes = fleet.nodes();
   const auto found = std::ranges::find(nodes, name, &config::Node::name);
   return found != nodes.end() ? std::optional(*found) : std::nullopt;
-}
-
-std::vector<std::string> lost_opt_outs(const config::Fleet& in_force,
-                                       const config::Fleet& proposed) {
-  std::vector<std::string> hosts;
-  for (const config::Decoy& site : in_force.opted_out) {
-    if (std::ranges::count(proposed.opted_out, site.name, &config::Decoy::name) == 0) {
-      hosts.push_back(site.name);
-    }
-  }
-  return hosts;
 }
 
 // Its peers would look for a node at its new place at once, and it moves only when it restarts.
@@ -105,7 +93,7 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
                               const config::Fleet& proposed) {
   std::vector<config::Node> gone = change.in_force.nodes();
   std::erase_if(gone, [&](const config::Node& was) {
-    return was.name == change.removes || find_node(proposed, was.name);
+    return was.name == change.intent.removes || find_node(proposed, was.name);
   });
   for (const Holding& held : visit(files, gone)) {
     const bool is_relay = change.in_force.is_relay(held.node);
@@ -135,7 +123,7 @@ void require_new_ids(const FleetFiles& files, const Change& change, const config
     const bool is_known =
         is_in(saved) || (find_node(saved, node.name) && std::ranges::any_of(change.nodes, runs_so));
     const bool is_awaited =
-        change.last.unheard.contains(node.name) && !change.last.revoked.has(node);
+        change.last.unheard.contains(node.name) && !change.last.refusals.has_removed(node);
     if (node.id <= last && last < config::kMaxNodeId && !is_known && !is_awaited) {
       throw Error(
           "the station has no {0} with id {1}, and that id may be a removed node's; make {2} agree "
@@ -179,15 +167,6 @@ config::Fleet fleet_in_force(const FleetFiles& files, const State& last,
   return last.id.empty() && !exists(files.bundle_path()) ? config::Fleet() : files.fleet();
 }
 
-void restore_opt_outs(const config::Fleet& in_force, config::FleetText& text) {
-  const config::Fleet edited = config::parse_fleet(text.text(), FleetFiles::kFleetName);
-  for (const std::string& host : lost_opt_outs(in_force, edited)) {
-    opt_out_in(text, edited, host);
-    fmt::print("{} had lost the opt-out of {}, which only `refractctl decoy remove` ends.\n",
-               FleetFiles::kFleetName, host);
-  }
-}
-
 void hold_new_taps_back(const FleetFiles& files, const Change& change, config::FleetText& text) {
   const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
   for (const config::Tap& tap : proposed.taps) {
@@ -206,42 +185,11 @@ void hold_new_taps_back(const FleetFiles& files, const Change& change, config::F
   }
 }
 
-void keep_spares_alike(const FleetFiles& files, const config::Fleet& in_force,
-                       config::FleetText& text) {
-  const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
-  const auto follow = [&](const config::Relay& spare, const config::Relay& relay, const char* key,
-                          auto field) {
-    const auto before = [&](const config::Relay& now) {
-      const auto was = std::ranges::find(in_force.relays, now.name, &config::Node::name);
-      return was != in_force.relays.end() ? std::optional((*was).*field) : std::nullopt;
-    };
-    if (relay.*field != spare.*field && before(spare) == spare.*field &&
-        before(relay) == spare.*field) {
-      text.set(spare.name, {key, text.get("relay", relay.name, key).value_or("[]")});
-      fmt::print("{} gets the new {} of {} too.\n", spare.name, key, relay.name);
-    }
-  };
-  for (const config::Relay& spare : proposed.relays) {
-    for (const config::Relay& relay : proposed.relays) {
-      if (spare.draining && !relay.draining && spare.address == relay.address) {
-        follow(spare, relay, "egress_addresses", &config::Relay::egress_addresses);
-        follow(spare, relay, "public_addresses", &config::Relay::public_addresses);
-        follow(spare, relay, "nat64_prefixes", &config::Relay::nat64_prefixes);
-      }
-    }
-  }
-}
-
 void require_safe(const FleetFiles& files, const Change& change, const config::Fleet& proposed) {
   require_same_names(files, change, proposed);
   require_new_ids(files, change, proposed);
   require_drained_to_leave(files, change, proposed);
   require_drained_to_move(files, change, proposed);
-  for (const std::string& host : lost_opt_outs(change.in_force, proposed)) {
-    if (host != change.removes) {
-      throw Error("{0} has opted out, and only `refractctl decoy remove {0}` ends that", host);
-    }
-  }
 }
 
 void follow_removed_sites(const FleetFiles& files, const config::Fleet& in_force,

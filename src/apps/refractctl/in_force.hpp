@@ -1,7 +1,6 @@
 #pragma once
 
-// A change is judged by how it differs from the fleet that is in force, never by who made it. So a
-// command, `set`, an edit by hand and an editor's older copy of the file all meet the same rules.
+// The rules for a change that need the folder or the nodes. changes/edits.hpp has the others.
 
 #include "apps/refractctl/change.hpp"
 
@@ -12,18 +11,10 @@ namespace refract::ctl {
 config::Fleet fleet_in_force(const io::FleetFiles& files, const State& last,
                              const std::vector<Holding>& nodes);
 
-// Puts back the opt-outs that `text` has lost. To refuse would hold up the next site's opt-out.
-void restore_opt_outs(const config::Fleet& in_force, config::FleetText& text);
-
 // Has each new tap only observe, unless its table makes the statement about source filters.
 void hold_new_taps_back(const io::FleetFiles& files, const Change& change, config::FleetText& text);
 
-// A spare that left its host by the same addresses as the relay in service gets that one's new
-// ones.
-void keep_spares_alike(const io::FleetFiles& files, const config::Fleet& in_force,
-                       config::FleetText& text);
-
-// Throws Error if `proposed` would cut off a node that is in use, or undo a removal or an opt-out.
+// Throws Error if `proposed` would cut off a node that is in use, or undo its removal.
 void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
 
 // Sets the record of each site aside that has lost its table, or the next survey would list it

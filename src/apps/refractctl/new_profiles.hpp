@@ -6,7 +6,7 @@
 // A new one needs the evidence of cover::Vetting: that relays can pass for the site's TCP, that
 // they end its flows as it does, and that it publishes nobody's secret.
 
-#include "apps/refractctl/state.hpp"
+#include "apps/refractctl/folder.hpp"
 
 namespace refract::ctl {
 

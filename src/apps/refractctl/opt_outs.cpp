@@ -1,7 +1,5 @@
 #include "apps/refractctl/opt_outs.hpp"
 
-#include <sstream>
-
 #include "apps/refractctl/profile_history.hpp"
 #include "cover/profile.hpp"
 #include "wire/error.hpp"
@@ -111,35 +109,6 @@ std::vector<config::OptOut> marks_for_bundle(const config::Fleet& fleet, const S
   }
   std::ranges::sort(marks);
   return marks;
-}
-
-std::map<std::string, std::string> states_of_opt_outs(const io::FleetFiles& files) {
-  std::istringstream words(files.read(kOptOutsName).value_or(""));
-  std::map<std::string, std::string> states;
-  for (std::string host, id; words >> host >> id;) {
-    states[host] = id;
-  }
-  return states;
-}
-
-std::optional<std::string> note_opt_outs(const io::FleetFiles& files, const config::Fleet& fleet,
-                                         const State& before, const State& state) {
-  const config::Fleet sent = last_sent(files);
-  const std::map<std::string, std::string> noted = states_of_opt_outs(files);
-  std::string text;
-  for (const config::Decoy& decoy : fleet.opted_out) {
-    std::string id = state.id;
-    if (std::ranges::count(sent.opted_out, decoy.name, &config::Decoy::name) > 0) {
-      const auto first = noted.find(decoy.name);
-      if (first != noted.end() && state.follows(first->second)) {
-        id = first->second;
-      } else if (!before.id.empty()) {
-        id = before.id;
-      }
-    }
-    text += fmt::format("{} {}\n", decoy.name, id);
-  }
-  return text.empty() ? std::nullopt : std::optional(text);
 }
 
 }  // namespace refract::ctl

@@ -4,7 +4,7 @@
 // Nodes keep no profile of such a site, so the state remembers the marks: they then outlive the
 // folder, and a removal that comes before the opt-out.
 
-#include "apps/refractctl/state.hpp"
+#include "apps/refractctl/folder.hpp"
 #include "config/bundle.hpp"
 
 namespace refract::ctl {
@@ -23,18 +23,5 @@ std::vector<config::OptOut> opt_outs_of(const config::Fleet& fleet, const State&
 // Those, and the marks of each ended consent whose site is not listed. No relay takes such a site's
 // flows over, so it would get every POST.
 std::vector<config::OptOut> marks_for_bundle(const config::Fleet& fleet, const State& state);
-
-// For each opt-out that was sent, the id of a state that had it. A later state that lacks the
-// opt-out has taken it back, and any other has never heard of it. It stays in the operator's
-// folder.
-inline constexpr const char* kOptOutsName = ".opt-outs";
-
-// By host name. Empty if the file is missing, as in a folder of 0.4.0.
-std::map<std::string, std::string> states_of_opt_outs(const io::FleetFiles& files);
-
-// That file's text, once `fleet` has been sent with `state`. Nothing if no site has opted out.
-// `before` is the state that goes with the fleet file last sent.
-std::optional<std::string> note_opt_outs(const io::FleetFiles& files, const config::Fleet& fleet,
-                                         const State& before, const State& state);
 
 }  // namespace refract::ctl

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/refractctl/state.hpp"
+#include "apps/refractctl/folder.hpp"
 #include "config/bundle.hpp"
 #include "cover/profile.hpp"
 #include "io/station/fleet_files.hpp"

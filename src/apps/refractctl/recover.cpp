@@ -1,15 +1,14 @@
 // refractctl recover
 
-#include "apps/refractctl/branches.hpp"
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
-#include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/in_force.hpp"
-#include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/peer_keys.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "changes/branches.hpp"
+#include "changes/migration.hpp"
 #include "config/section.hpp"
 #include "wire/error.hpp"
 
@@ -18,8 +17,68 @@ namespace {
 
 using io::FleetFiles;
 using Nodes = std::vector<Holding>;
-// By the name of the first node that holds each.
-using States = std::map<std::string, State>;
+
+// What .fleet.sent was, from before `recover` replaces that until it has written the state.
+constexpr const char* kGivenUpName = ".fleet.given-up";
+
+// A state and its files, as gathered from the folder and the nodes.
+struct Found {
+  State state;
+  Contents files;
+  // A file that the state cannot do without.
+  std::optional<std::string> lacking;
+  // The state as it was found, before `recover` made a child of it.
+  State parent;
+
+  [[nodiscard]] const std::string& fleet_text() const {
+    return files.at(FleetFiles::kFleetName).value();
+  }
+  [[nodiscard]] config::Fleet fleet() const {
+    return config::parse_fleet(fleet_text(), FleetFiles::kFleetName);
+  }
+};
+
+// A file of a state, from the folder if it is right there, or else from any node that has it.
+std::optional<std::string> find_file(const FleetFiles& files, const Nodes& nodes,
+                                     const std::string& name, const std::string& hash) {
+  const bool is_fleet = name == FleetFiles::kFleetName;
+  std::optional<std::string> found;
+  const auto consider = [&](const std::function<std::string()>& read) {
+    try {
+      if (found) {
+        return;
+      }
+      std::string content = read();
+      if (io::content_hash(is_fleet ? with_handoffs(content, true) : content) == hash) {
+        found = std::move(content);
+      }
+    } catch (const Error&) {
+      return;
+    }
+  };
+  for (const char* copy : {name.c_str(), kSentName, kGivenUpName}) {
+    if (is_fleet || copy == name) {
+      consider([&] { return files.read(copy).value_or(""); });
+    }
+  }
+  for (const Holding& held : nodes) {
+    if (!held.failure) {
+      consider([&] { return fetch(files, held.node, name); });
+    }
+  }
+  return found;
+}
+
+// Its fleet file is empty if that is nowhere to be had.
+Branch branch_of(const FleetFiles& files, const Nodes& nodes, const State& state) {
+  const auto read = [&](const std::string& name) {
+    return state.files.contains(name) ? find_file(files, nodes, name, state.files.at(name))
+                                      : std::nullopt;
+  };
+  Branch branch{state, read(FleetFiles::kFleetName).value_or("")};
+  migrate_sites(branch.fleet(), read, branch.state);
+  return branch;
+}
 
 States states_of(const FleetFiles& files, Nodes& nodes) {
   States states;
@@ -45,62 +104,6 @@ std::optional<State> own_state(const FleetFiles& files) try {
   return std::nullopt;
 }
 
-std::string bundle_hash(const State& state) {
-  const auto found = state.files.find(FleetFiles::kBundleName);
-  return found != state.files.end() ? found->second : "";
-}
-
-// A user who holds another branch's bundle is offered only a higher serial. Unless the state's
-// bundle has one, this makes the next change sign anew.
-void outrank(State& state, uint64_t serial, const std::string& hash) {
-  if (serial > state.serial || (serial == state.serial && hash != bundle_hash(state))) {
-    state.serial = serial + 1;
-  }
-}
-
-// Makes a state that follows another branch too, whose changes are given up.
-void override_with(State& chosen, const std::string& node, const State& other) {
-  const std::string key = FleetFiles::key_file(fmt::format("tag-{}", other.bundle_key));
-  const bool kept = chosen.files.contains(key) && other.files.contains(key) &&
-                    chosen.files.at(key) == other.files.at(key);
-  if (other.serial != 0 && !kept && !chosen.retired.contains(other.bundle_key)) {
-    throw Error("nothing was changed: that would lose key {}, which {} has given to users",
-                other.bundle_key, node);
-  }
-  for (const std::string& id : other.lineage()) {
-    if (!chosen.follows(id)) {
-      chosen.earlier.push_back(id);
-      chosen.given_up.insert(id);
-    }
-  }
-  chosen.given_up.insert(other.given_up.begin(), other.given_up.end());
-  outrank(chosen, other.serial, bundle_hash(other));
-  chosen.last_id = std::max(chosen.last_id, other.last_id);
-}
-
-// The one that follows all that the nodes hold. The folder's may be that, and only have lost a
-// file.
-std::optional<State> newest_state(const FleetFiles& files, const States& states) {
-  const auto follows_all = [&](const State& state) {
-    return std::ranges::all_of(states, [&](const auto& at) { return state.follows(at.second.id); });
-  };
-  try {
-    if (const auto text = files.read(FleetFiles::kStateName)) {
-      if (State own = parse_state(files, *text); follows_all(own)) {
-        return own;
-      }
-    }
-  } catch (const Error& error) {
-    fmt::print("This folder's {} cannot be used.\n", FleetFiles::kStateName);
-  }
-  for (const auto& [node, state] : states) {
-    if (follows_all(state)) {
-      return state;
-    }
-  }
-  return std::nullopt;
-}
-
 // The state of the node `from`, with all others given up. It is yet to be advanced.
 State impose_state(const FleetFiles& files, const Nodes& nodes, const States& states,
                    const std::string& from) {
@@ -117,11 +120,7 @@ State impose_state(const FleetFiles& files, const Nodes& nodes, const States& st
                 groups);
   }
   State chosen = parse_state(files, fetch(files, named->node, FleetFiles::kStateName));
-  for (const auto& [node, state] : states) {
-    if (!chosen.follows(state.id)) {
-      override_with(chosen, node, state);
-    }
-  }
+  give_up_others(states, chosen);
   return chosen;
 }
 
@@ -193,10 +192,7 @@ Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state
       if (profiles.contains(hash)) {
         found.files[archive_name(hash)] = content;
       }
-    } else if (name == FleetFiles::kBundleName) {
-      fmt::print("No node that answers has the newest {}; `refractctl apply` signs another.\n",
-                 name);
-    } else {
+    } else if (name != FleetFiles::kBundleName) {
       found.lacking = name;
       return found;
     }
@@ -210,7 +206,7 @@ Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state
 bool outrank_folder(const FleetFiles& files, State& state) {
   const uint64_t before = state.serial;
   if (const std::optional<State> own = own_state(files)) {
-    outrank(state, own->serial, bundle_hash(*own));
+    outrank(state, *own);
   }
   for (const config::Bundle& bundle : all_bundles(files, {})) {
     if (bundle.publisher == crypto::verifying_key(files.key("publisher"))) {
@@ -220,44 +216,67 @@ bool outrank_folder(const FleetFiles& files, State& state) {
   return state.serial != before;
 }
 
-bool includes(const State& state, const std::string& id) {
-  return state.follows(id) && !state.given_up.contains(id);
-}
-
-// The nodes' branches that the chosen state has only now given up. Notes their opt-outs, since such
-// a node may not answer again before it is overwritten.
-std::vector<OtherBranch> given_up_branches(const FleetFiles& files, const Nodes& nodes,
-                                           const States& states, Found& found) {
-  std::vector<OtherBranch> branches;
+// The nodes' branches that the chosen state has only now given up. Such a node may not answer again
+// before it is overwritten.
+std::vector<Branch> given_up_branches(const FleetFiles& files, const Nodes& nodes,
+                                      const States& states, const State& chosen) {
+  std::vector<Branch> branches;
   for (const auto& [node, state] : states) {
-    if (!found.state.given_up.contains(state.id)) {
-      continue;
-    }
-    const auto text =
-        find_file(files, nodes, FleetFiles::kFleetName, state.files.at(FleetFiles::kFleetName));
-    if (!text) {
+    if (chosen.given_up.contains(state.id) &&
+        branches.emplace_back(branch_of(files, nodes, state)).fleet_text.empty()) {
       throw Error(
           "nothing was changed: the {} of {} may list a tap or an opt-out, but is neither here nor "
           "on a node that answers",
           FleetFiles::kFleetName, node);
     }
-    branches.push_back({state, *text});
-    const config::Fleet fleet = branches.back().fleet();
-    for (const config::Decoy& site : fleet.opted_out) {
-      found.opt_outs.insert(site.name);
-    }
   }
   return branches;
 }
 
-// The folder is a branch too, if it has made changes that no node holds.
-std::optional<OtherBranch> own_branch(const FleetFiles& files, const State& chosen) {
-  const std::optional<State> own = own_state(files);
-  if (!own || includes(chosen, own->id)) {
-    return std::nullopt;
+[[noreturn]] void refuse_for_lack(const FleetFiles& files, const Nodes& nodes, const States& states,
+                                  const std::string& name) {
+  std::string way_out;
+  for (const auto& [node, state] : states) {
+    const bool is_node = std::ranges::count(nodes, state.id, &Holding::state) > 0;
+    if (is_node && !find_files(files, nodes, state).lacking) {
+      way_out += fmt::format(", or give up what {0} lacks with `recover --from {0}`", node);
+    }
   }
-  const std::string& hash = own->files.at(FleetFiles::kFleetName);
-  return OtherBranch{*own, find_file(files, {}, FleetFiles::kFleetName, hash).value_or(""), true};
+  throw Error(
+      "nothing was changed: no node that answers has the newest {}; copy it here from a node that "
+      "has it{}",
+      name, way_out);
+}
+
+// The folder is a branch too, if it has made changes that no node holds. Returns the fleet that it
+// last sent.
+config::Fleet merge_into(const FleetFiles& files, const Nodes& nodes, std::vector<Branch> others,
+                         Found& found) {
+  Branch chosen = branch_of(files, nodes, found.state);
+  found.parent = chosen.state;
+  const std::optional<State> own = own_state(files);
+  const bool has_parted = own && !chosen.state.includes(own->id);
+  if (has_parted) {
+    others.insert(others.begin(), branch_of(files, {}, *own))->is_own = true;
+  }
+  if (has_parted || !own) {
+    note_opted_out_tables(last_sent(files), chosen.state.refusals);
+  }
+  News news;
+  const auto hash =
+      merge_branches(others, has_parted ? std::nullopt : own, new_mark(), chosen, news);
+  const std::string name = FleetFiles::key_file("backplane");
+  const std::string key =
+      (hash ? find_file(files, nodes, name, *hash) : std::nullopt).value_or(FleetFiles::new_key());
+  if (key != found.files.at(name)) {
+    chosen.state.files[name] = io::content_hash(key);
+    found.files[name] = key;
+    news.note("The backplane key stays replaced. After `refractctl apply`, restart each node.");
+  }
+  tell(news);
+  found.state = chosen.state;
+  found.files[FleetFiles::kFleetName] = chosen.fleet_text;
+  return has_parted ? others.front().fleet() : last_sent(files);
 }
 
 // Taps get a change first, so the newest state may name files that no relay was ever sent.
@@ -270,7 +289,7 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   if (states.empty()) {
     throw Error("no node that answers holds a state");
   }
-  const std::optional<State> newest = newest_state(files, states);
+  const std::optional<State> newest = newest_state(own_state(files), states);
   Found found = newest ? find_files(files, nodes, *newest) : Found();
   const bool imposes = !newest || (found.lacking && !from.empty());
   if (imposes) {
@@ -280,29 +299,26 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
     found = find_files(files, nodes, impose_state(files, nodes, states, from));
   }
   if (found.lacking) {
-    throw Error(
-        "nothing was changed: no node that answers has the newest {}; copy it here from a node "
-        "that has it, or give up the change that no relay got with `recover --from RELAY`",
-        *found.lacking);
+    refuse_for_lack(files, nodes, states, *found.lacking);
   }
-  found.parent = found.state;
-  std::vector<OtherBranch> others =
-      imposes ? given_up_branches(files, nodes, states, found) : std::vector<OtherBranch>();
-  const std::optional<OtherBranch> own = own_branch(files, found.state);
-  if (own) {
-    others.insert(others.begin(), *own);
+  if (found.state.files.contains(FleetFiles::kBundleName) &&
+      !found.files.contains(FleetFiles::kBundleName)) {
+    fmt::print("No node that answers has the newest bundle; `refractctl apply` signs another.\n");
   }
-  merge_branches(files, nodes, others, own ? std::nullopt : own_state(files), found);
+  const config::Fleet sent = merge_into(
+      files, nodes,
+      imposes ? given_up_branches(files, nodes, states, found.state) : std::vector<Branch>(),
+      found);
   if (imposes) {
     note_unheard(found.fleet(), nodes, found.state);
   }
   if (outrank_folder(files, found.state)) {
     fmt::print(
         "Users may hold a later bundle from this folder; run `refractctl apply` to replace it.\n");
-    note_sent_profiles(files, own ? own->fleet() : last_sent(files), found.state, found.files);
+    note_sent_profiles(files, sent, found.state, found.files);
   }
   if (imposes || found.state != found.parent) {
-    found.state.advance(files);
+    found.state.advance(files.key("publisher"));
   }
   return found;
 }
@@ -313,9 +329,8 @@ config::Fleet own_fleet(const FleetFiles& files) try {
   return last_sent(files);
 }
 
-// A node can run an edit that no state describes: it was copied there, or 0.5.0 exported it. If the
-// folder has the same edit, it stays, and the next change saves it. A node's word alone is not
-// enough.
+// A node can run an edit that no state describes, if that was copied there. If the folder has the
+// same edit, it stays, and the next change saves it. A node's word alone is not enough.
 void keep_running_edit(const FleetFiles& files, const Nodes& nodes, Found& found) {
   config::Fleet own = own_fleet(files);
   const config::Fleet saved = found.fleet();
@@ -357,52 +372,25 @@ void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Sta
   }
 }
 
-// Whether the site may have been listed again since it had this table. A state notes the starter of
-// each site that has opted out, and `decoy add` gives a new date.
-bool may_be_relisted(const config::Decoy& opted_out, const Found& found) {
-  const config::Fleet fleet = found.fleet();
-  const config::Decoy* now = fleet.find_decoy(opted_out.name);
-  return now != nullptr && (found.state.starters.contains(now->name) ||
-                            now->learned != opted_out.learned || now->profile != opted_out.profile);
-}
-
-// The folder's opt-outs that the state may never have had. Any other that it lacks was taken back.
-std::set<std::string> unsent_opt_outs(const FleetFiles& files, const Found& found) {
-  const State& state = found.state;
-  const config::Fleet sent = last_sent(files);
+// What the fleet lacks of them stays as an edit of its file, which the next change sends. So does
+// an opt-out that is only written in the folder's own.
+void keep_refusals(const FleetFiles& files, Found& found) {
+  Refusals refusals = found.state.refusals;
   const config::Fleet own = own_fleet(files);
-  std::set<std::string> hosts;
-  for (const config::Decoy& decoy : own.opted_out) {
-    hosts.insert(decoy.name);
-  }
-  const std::optional<State> last = own_state(files);
-  const std::map<std::string, std::string> noted = states_of_opt_outs(files);
-  for (const config::Decoy& decoy : sent.opted_out) {
-    const auto first = noted.find(decoy.name);
-    // With neither a note nor a state only the tables tell, and to revive one can lock users out.
-    if ((last && includes(state, last->id)) ||
-        (first != noted.end() ? includes(state, first->second)
-                              : !last && may_be_relisted(decoy, found))) {
-      hosts.erase(decoy.name);
+  const config::Fleet sent = last_sent(files);
+  for (const config::Decoy& site : own.opted_out) {
+    if (std::ranges::count(sent.opted_out, site.name, &config::Decoy::name) == 0) {
+      refusals.say(No::kOptOut, site.name, new_mark());
     }
   }
-  return hosts;
-}
-
-// They stay as an edit of the fleet file, which the next change sends.
-void keep_opt_outs(const FleetFiles& files, Found& found) {
-  const config::Fleet fleet = found.fleet();
-  found.opt_outs.merge(unsent_opt_outs(files, found));
-  for (const std::string& host : found.opt_outs) {
-    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
-      std::optional<std::string>& content = found.files.at(FleetFiles::kFleetName);
-      config::FleetText text(content.value(), FleetFiles::kFleetName);
-      opt_out_in(text, fleet, host);
-      content = text.text();
-      found.files[record_name(host)] = std::nullopt;
-      fmt::print("{} stays opted out; run `refractctl apply` to tell the nodes.\n", host);
-    }
+  config::FleetText text(found.fleet_text(), FleetFiles::kFleetName);
+  News news;
+  enforce(refusals, found.fleet(), text, found.files, news);
+  if (!news.notes.empty()) {
+    found.files[FleetFiles::kFleetName] = text.text();
+    news.note("Run `refractctl apply` to tell the nodes.");
   }
+  tell(news);
 }
 
 // Keeps a copy of each file that the operator may have written, and that is about to be replaced.
@@ -443,13 +431,13 @@ void recover(const FleetFiles& files, const std::string& from) {
   std::erase_if(nodes, [&](const Holding& held) {
     return std::ranges::count(listed, held.node.name, &config::Node::name) == 0;
   });
-  const Switch order = latest_switch(Switch::of(files), nodes);
+  const Switch order = latest_switch(read_switch(files), nodes);
   if (fleet.handoffs == order.stopped) {
     text = with_handoffs(text, !order.stopped);
     wanted[FleetFiles::kFleetName] =
         with_handoffs(wanted.at(FleetFiles::kFleetName).value(), !order.stopped);
   }
-  keep_opt_outs(files, found);
+  keep_refusals(files, found);
   if (order != Switch()) {
     wanted[FleetFiles::kSwitchName] = order.text();
   }
@@ -468,12 +456,8 @@ void recover(const FleetFiles& files, const std::string& from) {
   }
   // After the fleet file, or a kill would make that one's old opt-outs look unsent.
   writes.push_back(files.to_write(kSentName, text));
-  if (const auto note = note_opt_outs(files, fleet, found.parent, state);
-      note != files.read(kOptOutsName)) {
-    writes.push_back(files.to_write(kOptOutsName, note));
-  }
   // Last, so that the folder stays behind, and sends nothing, until it has the rest.
-  writes.push_back(files.to_write(FleetFiles::kStateName, state.text()));
+  writes.push_back(files.to_write(FleetFiles::kStateName, state.text));
   writes.push_back(files.to_write(kGivenUpName, std::nullopt));
   io::write_files(writes);
   for (const uint8_t id : state.retired) {

@@ -9,24 +9,18 @@
 namespace refract::ctl {
 namespace {
 
-std::optional<SiteRecord> record_of(const io::FleetFiles& files, const Contents& changed,
-                                    const std::string& host, bool was_removed = false) {
-  const std::string name = record_name(host);
-  const bool is_aside = was_removed && !exists(files.resolve(name));
-  return parse_record(changed.contains(name) ? changed.at(name)
-                                             : files.read(is_aside ? name + ".old" : name));
-}
+// As a record's profile: whichever is listed must be learned again.
+constexpr const char* kNoProfile = "none";
 
-// Whether the site's profile goes beyond its consent. With no record, that is the operator's
-// affair, unless the site has ended one.
-bool exceeds_consent(const io::FleetFiles& files, const Contents& changed, const State& state,
-                     const config::Decoy& site, bool was_removed = false) {
-  const auto record = record_of(files, changed, site.name, was_removed);
-  const bool is_cleared =
-      record ? record->consent.posts ||
-                   record->profile == io::content_hash(files.read(site.profile).value_or(""))
-             : !state.ended_consents.contains(site.name);
-  return !is_cleared && !file_holds_only_get(files.resolve(site.profile));
+// With no record, that is the operator's affair. A survey's own profile keeps to its consent.
+bool may_post(const io::FleetFiles& files, const Contents& changed, const config::Decoy& site,
+              bool was_removed = false) {
+  const std::string name = record_name(site.name);
+  const bool is_aside = was_removed && !exists(files.resolve(name));
+  const auto record = parse_record(
+      changed.contains(name) ? changed.at(name) : files.read(is_aside ? name + ".old" : name));
+  return !record || record->consent.posts ||
+         record->profile == io::content_hash(files.read(site.profile).value_or(""));
 }
 
 io::Descriptor open_records(const io::FleetFiles& files) {
@@ -39,29 +33,8 @@ bool is_relearning(const io::FleetFiles& files) {
   return flock(records.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
-void say_not_listed(const config::Decoy& site) {
-  fmt::print("{} is not listed with {}, since it has not consented to requests other than GET.\n",
-             site.name, site.profile);
-}
-
-void finish_ended_consents(const io::FleetFiles& files, const State& state, config::FleetText& text,
-                           Contents& changed) {
-  if (state.ended_consents.empty() || is_relearning(files)) {
-    return;
-  }
-  const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
-  for (const config::Decoy& site : proposed.decoys) {
-    if (!state.ended_consents.contains(site.name) ||
-        !exceeds_consent(files, changed, state, site)) {
-      continue;
-    }
-    text.set(site.name, {"unlisted", "true"});
-    if (auto record = record_of(files, changed, site.name)) {
-      record->listed = false;
-      put_record(changed, site.name, *record);
-    }
-    say_not_listed(site);
-  }
+std::string text_of(const SiteRecord& record) {
+  return nlohmann::json(record).dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -72,9 +45,20 @@ std::optional<SiteRecord> parse_record(const std::optional<std::string>& text) t
   return std::nullopt;
 }
 
+std::optional<std::string> read_record(const io::FleetFiles& files, const State& state,
+                                       const std::string& host) {
+  std::optional<std::string> text = files.read(record_name(host));
+  auto record = parse_record(text);
+  if (!record || !record->consent.posts || !state.refusals.stands(No::kConsent, host)) {
+    return text;
+  }
+  record->consent = {};
+  record->profile = kNoProfile;
+  return text_of(*record);
+}
+
 void put_record(Contents& changed, const std::string& host, const SiteRecord& record) {
-  changed[record_name(host)] =
-      nlohmann::json(record).dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
+  changed[record_name(host)] = text_of(record);
 }
 
 bool file_holds_only_get(const io::Path& stored) try {
@@ -89,67 +73,69 @@ io::Descriptor lock_for_relearning(const io::FleetFiles& files) {
   return records;
 }
 
-void keep_ended_consents(const io::FleetFiles& files, const Change& change, config::FleetText& text,
-                         Contents& changed) {
+void keep_to_consents(const io::FleetFiles& files, const Change& change, config::FleetText& text,
+                      Intent& intent) {
   // Before the folder's first state no profile is known to be new, and the next survey judges all.
   if (change.last.id.empty()) {
     return;
   }
   const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
+  const Posting if_ended = is_relearning(files) ? Posting::kUntilRelearned : Posting::kForbidden;
   for (const config::Decoy& site : proposed.decoys) {
     const config::Decoy* was = change.in_force.find_decoy(site.name);
     const auto last = change.last.profiles.find(site.name);
     const bool is_known = was != nullptr && last != change.last.profiles.end();
-    const bool stays = is_known && !was->unlisted &&
-                       last->second == io::content_hash(files.read(site.profile).value_or(""));
-    if (stays || !exceeds_consent(files, changed, change.state, site, was == nullptr)) {
-      continue;
-    }
-    if (is_known) {
+    const Candidate candidate{
+        .posting = change.state.refusals.stands(No::kConsent, site.name) ? if_ended
+                   : may_post(files, change.files, site, was == nullptr) ? Posting::kAllowed
+                                                                         : Posting::kUntilRelearned,
+        .profile = io::content_hash(files.read(site.profile).value_or("")),
+        .profile_in_force = is_known ? last->second : "",
+        .was_listed = is_known && !was->unlisted};
+    const Admission admission = admit(candidate, [&](const std::string& hash) {
+      return !file_holds_only_get(
+          files.resolve(hash == candidate.profile ? site.profile : archive_name(hash)));
+    });
+    if (admission.reverts && is_known) {
       text.set(site.name, {"profile", config::quoted_value(archive_name(last->second))});
       text.set(site.name, {"earlier_profiles", config::quoted_list(was->earlier_profiles)});
     }
-    if (!is_known || was->unlisted) {
+    if (!admission.is_listed) {
       text.set(site.name, {"unlisted", "true"});
+      intent.unfit.insert(site.name);
     }
-    say_not_listed(site);
+    if (admission != Admission()) {
+      fmt::print(
+          "{} is not listed with {}, since it has not consented to requests other than GET.\n",
+          site.name, site.profile);
+    }
   }
-  finish_ended_consents(files, change.state, text, changed);
 }
 
 void note_ended_consents(const io::FleetFiles& files, const config::Fleet& fleet,
-                         const Contents& changed, State& state) {
-  std::erase_if(state.ended_consents, [&](const auto& ended) {
-    return record_of(files, changed, ended.first).value_or(SiteRecord()).consent.posts;
-  });
+                         const Contents& changed, const std::string& mark, State& state) {
+  const auto has_ended = [&](const std::string& host) {
+    return state.refusals.stands(No::kConsent, host);
+  };
+  std::erase_if(state.ended_consents, [&](const auto& site) { return !has_ended(site.first); });
   for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
     for (const config::Decoy& site : *list) {
-      if ((site.unlisted || state.ended_consents.contains(site.name)) &&
-          exceeds_consent(files, changed, state, site)) {
-        std::set<std::string>& marks = state.ended_consents[site.name];
-        // The starters that came after the end hold no POST.
-        if (marks.empty() && state.starters.contains(site.name)) {
-          marks = state.starters.at(site.name);
-        }
-        State noted;
-        note_starter(noted, site.name, io::read_file(files.resolve(site.profile)));
-        marks.merge(noted.starters[site.name]);
+      const bool may_not =
+          has_ended(site.name) || (site.unlisted && !may_post(files, changed, site));
+      if (!may_not || file_holds_only_get(files.resolve(site.profile))) {
+        continue;
       }
-    }
-  }
-}
-
-void note_unlisted_by_hand(const io::FleetFiles& files, const config::Fleet& in_force,
-                           const config::Fleet& proposed, Contents& changed) {
-  for (const config::Decoy& site : proposed.unlisted) {
-    const config::Decoy* was = in_force.find_decoy(site.name);
-    const std::string name = record_name(site.name);
-    if (was == nullptr || was->unlisted || changed.contains(name)) {
-      continue;
-    }
-    if (auto record = parse_record(files.read(name)); record && !record->listed) {
-      record->listed = true;
-      put_record(changed, site.name, *record);
+      if (!has_ended(site.name)) {
+        state.refusals.say(No::kConsent, site.name, mark);
+      }
+      std::set<std::string>& marks = state.ended_consents[site.name];
+      // The starters that came after the end hold no POST.
+      if (marks.empty() && state.starters.contains(site.name)) {
+        marks = state.starters.at(site.name);
+      }
+      State noted;
+      note_starter(noted, site.name, io::read_file(files.resolve(site.profile)));
+      marks.merge(noted.starters[site.name]);
     }
   }
 }

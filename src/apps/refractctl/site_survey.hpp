@@ -42,15 +42,13 @@ struct SiteRecord : SurveyOptions {
   std::set<std::string> pages;
   // The hash of the profile that this describes. Empty if that is not known.
   std::string profile;
-  // The surveys have it listed, so only the operator can have unlisted it.
-  bool listed = false;
   // Since when every survey has failed to judge it. Zero: the last did not.
   int64_t failing = 0;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
                                               cookie_bytes, timeout_seconds, consent, learned,
                                               traits, sizes, doubted, embedder, pages, profile,
-                                              listed, failing)
+                                              failing)
 };
 
 // How a host is visited that has no pages of its own. Without a site, it has.

@@ -3,7 +3,6 @@
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/handoffs.hpp"
-#include "apps/refractctl/leases.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
@@ -51,8 +50,7 @@ void check(const io::FleetFiles& files) {
   report_valid(files, fleet);
 }
 
-void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up,
-                  bool copied) {
+void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up) {
   std::set<std::string> forgone;
   std::ranges::transform(given_up, std::inserter(forgone, forgone.end()), config::tidy);
   const auto edit = [&](Change& change) {
@@ -61,7 +59,6 @@ void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& g
     report_valid(files, change.fleet);
   };
   require_delivered(try_change(files, edit, "", forgone));
-  end_leases(files, copied);
 }
 
 void set_value(const io::FleetFiles& files, const std::string& target, const std::string& key,
@@ -95,14 +92,9 @@ void add_station(CLI::App& app) {
           ->type_name("RELAY")
           ->expected(1, 1024)
           ->take_all();
-  // Lets a station with such nodes end its leases; there is no gain to measure. Off, since a wrong
-  // word can let decoys be heard. Give it when `apply` asks for it. See
-  // journal/bugs/fixed/1241-leases-outlast-apply.md.
-  const CLI::Option* copied =
-      applying->add_flag("--copied")
-          ->description("The nodes that take no orders have the fleet file, so leases can end");
-  applying->callback(
-      [=] { apply_folder(fleet_files(*applying), forgone->results(), copied->count() > 0); });
+  // The last release's help named this, so scripts may give it. It has no effect.
+  applying->add_flag("--copied")->group("");
+  applying->callback([=] { apply_folder(fleet_files(*applying), forgone->results()); });
   add_command(app, "stop", "Stop new handoffs everywhere", stop_handoffs);
   add_command(app, "start", "Allow handoffs again", start_handoffs);
 

@@ -119,7 +119,7 @@ std::optional<std::string> lag_of(const Standard& standard, const io::Json& repl
 Standard::Standard(const io::FleetFiles& files)
     : fleet(files.fleet()),
       state(read_unchecked_state(files)),
-      last_switch(Switch::of(files)),
+      last_switch(read_switch(files)),
       hashes(files.hashes()) {
   fleet_files[hashes.at(io::FleetFiles::kFleetName)] = fleet.handoffs;
   const std::string text = io::read_text(files.fleet_path());

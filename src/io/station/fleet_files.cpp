@@ -20,10 +20,6 @@ config::NodeKeys node_keys(const FleetFiles& files, const config::Fleet& fleet,
 
 }  // namespace
 
-std::string content_hash(std::string_view content) {
-  return to_hex(crypto::hash(as_bytes(content)));
-}
-
 std::string FleetFiles::fleet_text() const {
   const auto held = unsaved();
   return held->contains(kFleetName) ? held->at(kFleetName) : read_text(fleet_file_);

@@ -6,31 +6,19 @@
 #include <memory>
 
 #include "config/fleet.hpp"
+#include "config/folder.hpp"
 #include "config/keys.hpp"
 #include "io/system/files.hpp"
 
 namespace refract::io {
 
-// How refractctl and a node name a file's content.
-std::string content_hash(std::string_view content);
-
-// By a file's name in the folder.
-using Hashes = std::map<std::string, std::string, std::less<>>;
+using config::content_hash;
+using config::Hashes;
 
 // A station's folder: the fleet file, and beside it keys/, the profiles and bundle.txt. Every
 // reader throws Error, naming the file and the cause.
-class FleetFiles {
+class FleetFiles : public config::Folder {
  public:
-  static constexpr const char* kFleetName = "fleet.toml";
-  static constexpr const char* kBundleName = "bundle.txt";
-  // Which state of the station the folder holds. Its first line is that state's id.
-  static constexpr const char* kStateName = "state.txt";
-  static constexpr size_t kStateIdSize = 32;
-  // The last order to stop or to start.
-  static constexpr const char* kSwitchName = "switch.txt";
-  // A line for each node: its name, and the public half of its peer key.
-  static constexpr const char* kPeersName = "peers.txt";
-
   explicit FleetFiles(Path fleet_file) : fleet_file_(std::move(fleet_file)) {}
 
   [[nodiscard]] std::string fleet_text() const;
@@ -48,7 +36,6 @@ class FleetFiles {
   // keys/NAME.key. A file that others can read is refused.
   [[nodiscard]] crypto::Key key(std::string_view name) const;
   [[nodiscard]] Path key_path(std::string_view name) const { return resolve(key_file(name)); }
-  static std::string key_file(std::string_view name) { return fmt::format("keys/{}.key", name); }
   // The text of a key file that nobody has yet.
   static std::string new_key();
   // Keeps one that exists: users may hold bundles that depend on it.

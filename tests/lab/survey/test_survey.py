@@ -39,11 +39,20 @@ def test_every_kind_of_failure_counts_towards_the_fault_being_ours(operator, tmp
 
 def test_a_survey_unlists_a_site_while_a_node_is_down_and_says_who_lacks_that(operator, tmp_path):
     name = operator.names[-1]
-    operator.ctl("relay", "add", "away", "--address", "127.0.0.1", *fleet.NO_NAT)
-    operator.ctl("export", "away", tmp_path / "away")
-    with operator.serving(closed_to_robots(name), tmp_path / "log"):
-        said = operator.ctl("decoy", "survey", *QUICK, ok=False)
-    assert "away" in said and "refractctl apply" in said
+    for node, address in (("here", "127.0.0.1"), ("away", "127.0.0.2")):
+        operator.ctl("relay", "add", node, "--address", address, *fleet.NO_NAT)
+    for node in ("here", "away"):
+        operator.ctl("export", node, tmp_path / node)
+    relay = [BIN / "refract-relay", "--fleet", tmp_path / "here/fleet.toml", "--name", "here"]
+    with subprocess.Popen(operator.lab.command("operator", relay)) as here:
+        try:
+            wait_until(lambda: operator.lab.output("operator", "ss -Htln sport 7300".split()),
+                       "the relay")
+            with operator.serving(closed_to_robots(name), tmp_path / "log"):
+                said = operator.ctl("decoy", "survey", *QUICK, ok=False)
+        finally:
+            here.terminate()
+    assert "away does not have" in said and "refractctl apply" in said
     assert set(operator.names) - set(operator.listed()) == {name}
 
 

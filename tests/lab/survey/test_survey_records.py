@@ -245,7 +245,7 @@ def test_the_end_of_a_consent_outlasts_a_removal(operator: Operator, passes: boo
 def test_the_first_survey_after_050_learns_again_what_is_not_unlisted(operator: Operator) -> None:
     resting, name = operator.names[:2]
     for each in (resting, name):
-        amend(operator, each, profile="", listed=False)
+        amend(operator, each, profile="")
     operator.ctl("set", resting, "unlisted", "true")
     assert f"relearned  {name}" in operator.ctl("decoy", "survey")
     assert resting not in operator.listed()

@@ -1,0 +1,3 @@
+if(REFRACT_STATION)
+  refract_test(changes refract_changes)
+endif()
