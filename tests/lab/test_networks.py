@@ -293,7 +293,8 @@ def test_a_check_names_a_port_that_is_taken(lab: Lab) -> None:
     assert "default route" not in said.stderr
 
 
-def merge(captures: list[Path], into: Path, apart: bool = True, backward: bool = False) -> None:
+def merge(captures: list[Path], into: Path, apart: bool = True,
+          place: Callable[[int, bytes], int] = lambda at, frame: at) -> None:
     """Into one pcapng file, with an interface for each if they are kept apart."""
     def block(kind: int, body: bytes) -> bytes:
         body += bytes(-len(body) % 4)
@@ -305,7 +306,7 @@ def merge(captures: list[Path], into: Path, apart: bool = True, backward: bool =
         with capture.open("rb") as stream:
             frames += [(at, index * apart, frame) for at, frame in pcap.frames(stream)]
     blocks += [block(6, struct.pack("<5I", index, *divmod(at, 2**32), *[len(frame)] * 2) + frame)
-               for at, index, frame in sorted(frames, key=lambda each: each[0], reverse=backward)]
+               for at, index, frame in sorted(frames, key=lambda each: place(each[0], each[2]))]
     into.write_bytes(b"".join(blocks))
 
 
@@ -340,10 +341,15 @@ def test_rotated_cut_and_merged_captures_lose_no_visit(lab: Lab, tmp_path: Path)
     once, twice = ((learn(path).splitlines()[0], (tmp_path / "profile").read_bytes())
                    for path in (recorder.path, tmp_path / "doubled"))
     assert once == twice
+    # As when one processor stamps the server's packets, and is slow to write them down.
+    merge([recorder.path], tmp_path / "disordered", place=lambda at, frame: at + 5_000_000 * (
+        frame[34:36] == (443).to_bytes(2, "big")))
+    assert once == (learn(tmp_path / "disordered").splitlines()[0],
+                    (tmp_path / "profile").read_bytes())
     merge([near.path, recorder.path], tmp_path / "mixed", apart=False)
     with pytest.raises(LabError, match="captured at two places"):
         learn(tmp_path / "mixed")
-    merge([recorder.path], tmp_path / "unsorted", backward=True)
+    merge([recorder.path], tmp_path / "unsorted", place=lambda at, frame: -at)
     with pytest.raises(LabError, match="out of order; sort the file"):
         learn(tmp_path / "unsorted")
 

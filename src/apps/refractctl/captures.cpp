@@ -1,6 +1,7 @@
 #include "apps/refractctl/captures.hpp"
 
 #include <list>
+#include <map>
 
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
@@ -10,8 +11,10 @@
 namespace refract::ctl {
 namespace {
 
-// Of a card's queues, within one file.
+// A packet is stamped before it is written down, so those of two processors or of a card's queues
+// pass each other in a file.
 constexpr Duration kLongestDisorder = 100ms;
+constexpr size_t kMostWaiting = 1 << 16;
 
 struct Opened {
   explicit Opened(const std::string& name) : path(name), file(name), frame(file.next()) {}
@@ -50,20 +53,17 @@ class Series {
     for (auto& frame = opened.frame; frame; frame = opened.file.next()) {
       const bool is_early = frame->at + kLongestDisorder < end_;
       end_ = std::max(end_, frame->at);
-      if (const std::string_view why = together_.add(frame->packet, frame->at); !why.empty()) {
-        ++skipped[is_early ? "packets are out of order; sort the file with reordercap"
-                           : std::string(why)];
-      } else if (opened.file.interfaces() > 1) {
-        apart_.try_emplace(frame->interface, host_, keys_)
-            .first->second.add(frame->packet, frame->at);
-      }
+      waiting_.emplace(frame->at, Waiting{to_bytes(frame->packet), frame->interface, is_early,
+                                          opened.file.interfaces() > 1});
+      dissect_until(end_ - kLongestDisorder, skipped);
     }
     if (opened.file.is_cut_off()) {
       ++skipped[fmt::format("packet is cut off at the end of {}", opened.path)];
     }
   }
 
-  void teach(cover::Learner& learner, Methods methods) {
+  void teach(cover::Learner& learner, Methods methods, cover::Skipped& skipped) {
+    dissect_until(kNever, skipped);
     const auto add = [&](cover::Dissector::Result result) {
       if (const size_t count = std::erase_if(
               result.transcripts, [&](const auto& visit) { return !keeps_to(methods, visit); })) {
@@ -84,10 +84,34 @@ class Series {
   }
 
  private:
+  struct Waiting {
+    Bytes packet;
+    uint32_t interface = 0;
+    bool is_early = false;
+    bool has_other_interfaces = false;
+  };
+
+  // In the order of their times, so that a profile does not depend on whether its file was sorted.
+  void dissect_until(Instant time, cover::Skipped& skipped) {
+    while (!waiting_.empty() &&
+           (waiting_.begin()->first < time || waiting_.size() > kMostWaiting)) {
+      const auto first = waiting_.extract(waiting_.begin());
+      const Waiting& frame = first.mapped();
+      if (const std::string_view why = together_.add(frame.packet, first.key()); !why.empty()) {
+        ++skipped[frame.is_early ? "packets are out of order; sort the file with reordercap"
+                                 : std::string(why)];
+      } else if (frame.has_other_interfaces) {
+        apart_.try_emplace(frame.interface, host_, keys_)
+            .first->second.add(frame.packet, first.key());
+      }
+    }
+  }
+
   const std::string& host_;
   const cover::KeyLog& keys_;
   cover::Dissector together_;
   std::map<uint32_t, cover::Dissector> apart_;
+  std::multimap<Instant, Waiting> waiting_;
   Instant end_;
 };
 
@@ -120,7 +144,7 @@ cover::Learner::Result learn_from(const std::string& host, const std::vector<std
   }
   cover::Learner learner(host);
   for (; !all.empty(); all.pop_front()) {
-    all.front().teach(learner, methods);
+    all.front().teach(learner, methods, skipped);
   }
   try {
     cover::Learner::Result result = std::move(learner).finish();
