@@ -572,20 +572,10 @@ def test_alert_rules_pass_promtool():
         ["promtool", "check", "rules", ROOT / "packaging/alerts.yml"], text=True)
 
 
-def test_a_new_tap_only_observes_until_its_source_filter_is_confirmed(ctl):
+def test_a_new_tap_only_observes_until_its_source_filter_is_confirmed(ctl, tmp_path):
     assert "say what you confirm" in ctl("tap", "confirm", "tap0", ok=False)
-    assert "tap0 only observes" in ctl("tap", "confirm", "tap0", "--not-in-series")
+    assert "source_filter = false" in (tmp_path / "fleet.toml").read_text()
     assert "tap0 is in service" in ctl("tap", "confirm", "tap0", "--source-filter")
-
-
-def test_the_commands_that_turned_leases_on_still_run_and_turn_none_on(ctl, tmp_path: Path) -> None:
-    for number in (1, 2):
-        ctl("tap", "add", f"tap{number}", "--address", f"127.0.1.{number}", *TAP[5:],
-            "--not-in-series")
-    said = ctl("tap", "confirm", "tap0", "--source-filter", "--not-in-series")
-    assert "tap0 is in service. If it falls silent, handoffs wait for it." in said
-    fleet = (tmp_path / "fleet.toml").read_text()
-    assert "not_in_series" not in fleet and "lease" not in fleet
 
 
 def test_stored_leases_hold_up_no_removal(ctl, tmp_path: Path) -> None:
@@ -594,6 +584,6 @@ def test_stored_leases_hold_up_no_removal(ctl, tmp_path: Path) -> None:
     fleet = tmp_path / "fleet.toml"
     stored = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
     fleet.write_text(fleet.read_text().replace("[[tap]]", stored))
-    ctl("set", "limits", "streams_per_tunnel", "77")
+    ctl("apply", "--copied")
     ctl("tap", "remove", "tap2")
     assert fleet.read_text().count(stored) == 2

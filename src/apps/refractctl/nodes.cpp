@@ -127,12 +127,10 @@ void add_statements(CLI::App& command) {
   // journal/decisions/forged-sources.md.
   command.add_flag("--source-filter")
       ->description("State that the carrier lets in no packet that is forged in a decoy's name");
-  // Scripts that follow the guide of 0.5.0 give this. It has no effect.
-  command.add_flag("--not-in-series")->group("");
 }
 
 void confirm_tap(const CLI::App& confirm) {
-  if (confirm.count("--source-filter") + confirm.count("--not-in-series") == 0) {
+  if (confirm.count("--source-filter") == 0) {
     throw Error("say what you confirm: --source-filter");
   }
   const io::FleetFiles files = fleet_files(confirm);
