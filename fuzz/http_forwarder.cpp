@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       "GET http://a/ HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"};
   constexpr auto kPhrases = std::to_array<std::string_view>(
       {"\r\n", "\n", "\r", " ", ":", ";", "=", "\"", "0", "1", "0\r\n", "a: b", "HTTP/1.1 200\r\n",
-       "HTTP/1.1 100\r\n", "Content-Length: ", "Transfer-Encoding: chunked",
+       "HTTP/1.1 100\r\n", "HTTP/1.1 204\r\n", "Content-Length: ", "Transfer-Encoding: chunked",
        "HTTP/1.1 200\nTransfer-Encoding: chunked\n\n",
        "HTTP/1.1 101\nConnection: upgrade\nUpgrade: websocket\n\n"});
   Reader in({data, size});
@@ -25,7 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const ByteView bytes = phrase < kPhrases.size() ? as_bytes(kPhrases.at(phrase)) : in.bytes(1);
     if (move % 2 == 0) {
       http.own_part(bytes);
-    } else if (const bool was_over = http.has_answered();
+    } else if (const bool was_over = http.has_refused();
                !http.read_answer(bytes).empty() && was_over) {
       std::abort();
     }

@@ -29,8 +29,7 @@ namespace {
 template <bool kRequests>
 class Beast final : public Http1Parser::Engine, private http::basic_parser<kRequests> {
  public:
-  explicit Beast(bool has_body) {
-    this->skip(!has_body);
+  Beast() {
     this->header_limit(UINT32_MAX);
     this->body_limit(UINT64_MAX);
   }
@@ -111,9 +110,9 @@ Http1Parser::~Http1Parser() = default;
 
 void Http1Parser::restart() {
   if (kind_ == Kind::kRequests) {
-    engine_ = std::make_unique<Beast<true>>(true);
+    engine_ = std::make_unique<Beast<true>>();
   } else {
-    engine_ = std::make_unique<Beast<false>>(kind_ != Kind::kResponsesToHead);
+    engine_ = std::make_unique<Beast<false>>();
   }
   state_ = State::kHead;
   held_ = {};

@@ -42,7 +42,7 @@ struct Http1Head {
 // size, as servers do.
 class Http1Parser {
  public:
-  enum class Kind : uint8_t { kRequests, kResponses, kResponsesToHead };
+  enum class Kind : uint8_t { kRequests, kResponses };
   enum class State : uint8_t { kHead, kBody, kDone, kMalformed, kTooLong };
 
   // `longest_head` also bounds a chunk's framing. Neither may have over 1,000 lines.
@@ -59,8 +59,6 @@ class Http1Parser {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_reading() const { return state_ < State::kDone; }
   [[nodiscard]] bool failed() const { return state_ > State::kDone; }
-  // In kHead.
-  [[nodiscard]] bool has_begun() const { return held_.bytes > 0; }
   // In kBody and kDone.
   [[nodiscard]] const Http1Head& head() const;
 

@@ -52,45 +52,58 @@ struct Forwarder : testing::TestWithParam<size_t> {
 
 INSTANTIATE_TEST_SUITE_P(Pieces, Forwarder, testing::Values(1, 7, 1 << 20));
 
-TEST_P(Forwarder, PassesOneAnswerHoweverItEnds) {
+TEST_P(Forwarder, SaysCloseAndCopiesWhateverFollowsTheHead) {
+  const std::string chunked = "200 OK\r\nTransfer-Encoding: chunked\r\n";
   for (const auto& [head, body] : std::vector<std::pair<std::string, std::string>>{
-           {"200 OK\r\nContent-Length: 2\r\n", "ok"},
+           {"200 OK\r\nContent-Length: 2\r\n", "ok\r\n"},
            {"200 OK\r\nContent-Length: 0\r\n", ""},
            {"304 Same\r\nContent-Length: 2\r\n", ""},
-           {"200 OK\r\nTransfer-Encoding: chunked\r\n", "2 \r\nok\r\n0\r\nA: b\r\n\r\n"}}) {
+           {chunked, "2 \r\nok\r\n0\r\nA: b\r\n\r\n"},
+           {chunked, "  2;sig=a/b==\r\nok\r\n1;\r\n!\r\n0;=\r\n\r\n"},
+           {chunked, "0x2\r\nok\r\n2 x=y\r\nok\r\n0\r\nno colon\r\n\r\n"},
+           {chunked + "Content-Length: 2\r\nContent-Length: 2\r\n", "2\r\nok\r\n0\r\n"},
+           {"200 OK\r\nX Powered By: x\r\nA warning\r\nSet-Cookie: a=\1b\r\n", "ok"}}) {
     ask(kGet);
-    const std::string start = "HTTP/1.1 " + head;
-    EXPECT_EQ(answer(start + "\r\n"), start + "Connection: close\r\n\r\n");
-    EXPECT_EQ(answer(body + kForged), body);
-    EXPECT_TRUE(http().has_answered());
+    std::string passed = "HTTP/1.1 " + head + "\r\n";
+    const std::string sent = passed;
+    passed.insert(passed.find('\n') + 1, "Connection: close\r\n");
+    EXPECT_EQ(answer(sent), passed);
+    EXPECT_EQ(answer(body), body);
     EXPECT_EQ(http().read_end(), Bytes());
+    EXPECT_FALSE(http().has_refused());
   }
-}
-
-TEST_P(Forwarder, KnowsThatAnAnswerToHeadHasNoBody) {
-  ask("HEAD http://a/ HTTP/1.1\r\n\r\n");
-  EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n" + kForged),
-              EndsWith("close\r\n\r\n"));
-  EXPECT_TRUE(http().has_answered());
 }
 
 TEST_P(Forwarder, MendsASpaceBeforeAColon) {
   ask(kGet);
-  EXPECT_EQ(answer("HTTP/1.0 200 OK\nOdd : a : b\nContent-Length\t: 2\n\nok" + kForged),
-            "HTTP/1.0 200 OK\r\nOdd: a : b\r\nContent-Length: 2\r\nConnection: close\r\n\r\nok");
+  EXPECT_EQ(answer("HTTP/1.0 200 OK\nOdd : a : b\nContent-Length\t: 2\n\nok"),
+            "HTTP/1.0 200 OK\r\nConnection: close\r\nOdd: a : b\r\nContent-Length: 2\r\n\r\nok");
+}
+
+TEST_P(Forwarder, NoOddLineUndoesTheClose) {
+  using namespace std::string_literals;
+  for (const std::string& odd :
+       {"\r\nConnection : keep-alive"s, "\r\n Connection: keep-alive"s, "\r\n ,keep-alive"s,
+        "\rConnection: keep-alive"s, "\r\nA: b\rConnection: keep-alive"s,
+        "\r\nA: b\r\n Connection: keep-alive"s, "\r\nA: b\0Connection: keep-alive"s,
+        "\r\nProxy-Connection: keep-alive"s, "\r\n\r"s}) {
+    ask(kGet);
+    const std::string passed = answer("HTTP/1.1 200 OK" + odd + "\r\n\r\n");
+    const std::string fields = passed.substr(passed.find_first_of("\r\n"));
+    EXPECT_THAT(fields, testing::MatchesRegex("\r\nConnection: close\r\n([A,][ -~]*\r\n)?(\r\n)+"));
+  }
 }
 
 TEST_P(Forwarder, AnswersForASiteWhoseHeadItCannotRead) {
   for (const std::string& head : std::vector<std::string>{
-           "ICY 200 OK\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\r\n\r\n",
-           "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n",
+           "ICY 200 OK\r\n\r\n", "HTTP/1.1 OK\r\n\r\n", "HTTP/1.1 099 OK\r\n\r\n",
            "HTTP/1.1 200 OK\r\nA: " + std::string(HttpForwarder::kLongestHead, 'a'),
            switch_to("websocket")}) {
     ask(kGet);
     const std::string passed = answer(head + kForged);
     EXPECT_THAT(passed, StartsWith("HTTP/1.1 520 "));
     EXPECT_THAT(passed, Not(HasSubstr("forged")));
-    EXPECT_TRUE(http().has_answered());
+    EXPECT_TRUE(http().has_refused());
   }
   ask(kGet);
   EXPECT_EQ(answer("HTTP/1.1 200 OK\r\nCut"), "");
@@ -112,7 +125,7 @@ TEST_P(Forwarder, PassesInterimAnswersAsTheOneThatEveryProgramKnows) {
   ask(kAsksFirst);
   EXPECT_EQ(answer(hints), "");
   EXPECT_EQ(answer(go_on + hints + go_on), go_on);
-  EXPECT_FALSE(http().has_answered());
+  EXPECT_FALSE(http().has_refused());
 }
 
 TEST_P(Forwarder, KeepsTheNextRequestFromASiteThatDeclinesAnUpgrade) {
@@ -131,7 +144,7 @@ TEST_P(Forwarder, CarriesAWebSocketAndNoOtherProtocol) {
   EXPECT_THAT(ask(offer_of("WebSocket")), HasSubstr("Connection: Upgrade\r\nUpgrade: websocket"));
   EXPECT_EQ(answer(switch_to("websocket") + "down"), switch_to("websocket") + "down");
   EXPECT_EQ(send("up"), "up");
-  EXPECT_FALSE(http().has_answered());
+  EXPECT_FALSE(http().has_refused());
 
   EXPECT_EQ(ask(offer_of("h2c")), "GET / HTTP/1.1\r\nHost: a\r\nConnection: keep-alive\r\n\r\n");
   EXPECT_THAT(answer(switch_to("h2c")), StartsWith("HTTP/1.1 520 "));
@@ -142,26 +155,7 @@ TEST_P(Forwarder, PassesChunksAsServersTakeThem) {
   for (const std::string body : {"0\r\n\n", "0\n\n", "2 \r\nab\r\n0 \r\n\r\n", "1\na\n0\r\n\n"}) {
     ask(kChunked);
     EXPECT_EQ(send(body + kNext), body);
-    EXPECT_EQ(http().error(), "");
-  }
-}
-
-TEST_P(Forwarder, PassesAnAnswersChunksAsProgramsTakeThem) {
-  for (const std::string body : {"2;sig=a/b==\r\nok\r\n1;\r\n!\r\n0;=\r\n\r\n",
-                                 "   2\r\nok\r\n\t1 ;a\r\n!\r\n 0\r\nA: b;c\r\n d\r\n\r\n"}) {
-    ask(kGet);
-    EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body + "more"),
-                EndsWith(body));
-    EXPECT_TRUE(http().has_answered());
-  }
-}
-
-TEST_P(Forwarder, SoItDoesWithJunkAroundASize) {
-  for (const std::string size : {"2 x=y", "0x2"}) {
-    const std::string body = size + "\r\nok\r\n0\r\n\r\n";
-    ask(kGet);
-    const auto passed = answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body);
-    KNOWN_BUG(2024, { EXPECT_THAT(passed, EndsWith(body)); });
+    EXPECT_FALSE(http().is_malformed());
   }
 }
 
@@ -169,11 +163,7 @@ TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
   for (const std::string body : {"x\r\n", "1\r\nab\r\n", "fffffffffffffffff\r\n"}) {
     ask(kChunked);
     EXPECT_THAT(send(body + kNext), Not(HasSubstr("GET")));
-    EXPECT_THAT(std::string(http().error()), HasSubstr("request"));
-    ask(kGet);
-    answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body);
-    EXPECT_THAT(std::string(http().error()), HasSubstr("answer"));
-    EXPECT_FALSE(http().has_answered());
+    EXPECT_TRUE(http().is_malformed());
   }
 }
 
@@ -185,39 +175,66 @@ TEST_P(Forwarder, TellsASiteToCloseOnlyIfTheProgramDid) {
 }
 
 TEST_P(Forwarder, EndsNoAnswerWhileAnAcceptedUploadGoesOn) {
-  const std::string taken = "HTTP/1.1 202 Taken\r\nContent-Length: 2\r\n";
-  for (const bool site_closes : {false, true}) {
-    ask(kChunked);
-    EXPECT_EQ(answer(taken + "\r\nok, and more"), taken + "Connection: close\r\n\r\no");
-    EXPECT_FALSE(http().has_answered());
-    if (!site_closes) {
-      EXPECT_EQ(send("0\r\n\r\n" + kNext), "0\r\n\r\n");
+  for (const std::string rest :
+       {"202 Taken\r\nContent-Length: 2\r\n\r\nok, and more", "204 Taken\r\n\r\n",
+        "200 OK\r\nContent-Length: 0\r\n\r\n",
+        "200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0x2\r\nok\r\n0\r\nA: b\r\n\r\n"}) {
+    for (const bool site_closes : {false, true}) {
+      ask(kChunked);
+      EXPECT_THAT(answer("HTTP/1.1 " + rest), EndsWith("\r\n\r"));
+      EXPECT_EQ(http().read_answer({}), Bytes());
+      EXPECT_FALSE(http().may_wait_in_vain());
+      if (!site_closes) {
+        EXPECT_EQ(send("0\r\n\r\n" + kNext), "0\r\n\r\n");
+      }
+      EXPECT_EQ(site_closes ? http().read_end() : http().read_answer({}), Bytes{'\n'});
     }
-    EXPECT_EQ(site_closes ? http().read_end() : http().read_answer({}), Bytes{'k'});
-    EXPECT_TRUE(http().has_answered());
   }
 }
 
-TEST_P(Forwarder, NorARedirectionToItsResult) {
-  ask(kChunked);
-  EXPECT_THAT(answer("HTTP/1.1 303 See\r\nContent-Length: 2\r\n\r\nok"), EndsWith("\r\no"));
-  EXPECT_TRUE(http().may_wait_in_vain());
-  send("0\r\n\r\n");
-  EXPECT_EQ(http().read_answer({}), Bytes{'k'});
+TEST_P(Forwarder, NorARedirection) {
+  for (const std::string status : {"301", "302", "303", "307", "308"}) {
+    ask(kChunked);
+    EXPECT_THAT(answer("HTTP/1.1 " + status + " So\r\nContent-Length: 0\r\n\r\n"),
+                EndsWith("chunked\r\n\r\n0\r\n\r"));
+    EXPECT_TRUE(http().may_wait_in_vain());
+    EXPECT_EQ(http().has_accepted_body(), status == "302" || status == "303");
+    send("0\r\n\r\n");
+    EXPECT_EQ(http().read_answer({}), Bytes{'\n'});
+  }
 }
 
-TEST_P(Forwarder, NorALastingRedirection) {
+TEST_P(Forwarder, EveryByteOfAnEarlyBodyFlowsAtOnce) {
+  const std::string body = "id=12345\r\n\r\n" + std::string(999, 'a');
   ask(kChunked);
-  answer("HTTP/1.1 301 Moved\r\nContent-Length: 2\r\n\r\nok");
-  KNOWN_BUG(1721, { EXPECT_FALSE(http().has_answered()); });
+  std::string passed = answer("HTTP/1.1 200 OK\r\nContent-Length: 1011\r\n\r\n" + body);
+  Http1Parser program(Http1Parser::Kind::kResponses, 999);
+  std::string got;
+  for (ByteView rest = as_bytes(passed); !rest.empty() && program.is_reading();) {
+    got += as_text(program.read(rest));
+  }
+  EXPECT_EQ(got, body);
+  EXPECT_TRUE(program.is_reading());
+
+  ask(kChunked);
+  EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"), EndsWith("\n\r\n"));
+  EXPECT_EQ(answer("4\r\nping\r\n"), "4\r\nping\r\n");
+  EXPECT_THAT(answer("3\r\na\n\n\r\n"), StartsWith("3\r\na\n\n"));
+}
+
+TEST_P(Forwarder, AnEarlyBodyThatItsSiteCutsHasNoLastChunk) {
+  ask(kChunked);
+  EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\no"), EndsWith("\r\n1\r\no\r\n"));
+  send("0\r\n\r\n");
+  EXPECT_EQ(http().read_answer({}), Bytes());
+  EXPECT_EQ(http().read_end(), Bytes());
 }
 
 TEST_P(Forwarder, ASitesResetEndsAnEarlyRedirectionButNoSuccess) {
-  for (const std::string status : {"200", "302", "303"}) {
+  for (const std::string status : {"200", "301", "302", "303"}) {
     ask(kChunked);
     answer("HTTP/1.1 " + status + " So\r\nContent-Length: 0\r\n\r\n");
     EXPECT_EQ(http().read_failure(tunnel::Ending::kReset), status == "200" ? Bytes() : Bytes{'\n'});
-    EXPECT_EQ(http().has_answered(), status != "200");
   }
 }
 
@@ -230,7 +247,7 @@ TEST_P(Forwarder, OnlyTheSitesOwnResetBecomesAnAnswer) {
       const Bytes rest = http().read_failure(ending);
       EXPECT_EQ(as_text(rest).ends_with('\n'), ending == tunnel::Ending::kReset) << status;
       EXPECT_EQ(rest.empty(), ending != tunnel::Ending::kReset && *status == '3') << status;
-      EXPECT_EQ(http().has_answered(), ending == tunnel::Ending::kReset) << status;
+      EXPECT_EQ(http().has_refused(), ending == tunnel::Ending::kReset && *status == '1');
     }
   }
 }
@@ -247,16 +264,15 @@ TEST_P(Forwarder, ALostTunnelBeginsAnAnswerWhereAnInterimOneBecameA100) {
 
 TEST_P(Forwarder, AProgramThatSendsUntilItHasAWholeAnswerGetsOne) {
   ask(kChunked);
-  const std::string passed = answer("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok");
-  KNOWN_BUG(1725, { EXPECT_THAT(passed, EndsWith("ok")); });
+  answer("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok");
+  KNOWN_BUG(1725, { EXPECT_EQ(http().stop_waiting(), Bytes()); });
 }
 
-TEST_P(Forwarder, ClosesAtOnceIfTheProgramMayLeaveItsBodyOut) {
+TEST_P(Forwarder, HoldsNothingIfTheProgramMayLeaveItsBodyOut) {
   for (const auto& [request, status] : {std::pair{kAsksFirst, "200"}, {kChunked, "413"}}) {
     ask(request);
     EXPECT_THAT(answer(std::string("HTTP/1.1 ") + status + " So\r\nContent-Length: 0\r\n\r\n"),
-                HasSubstr("Connection: close"));
-    EXPECT_TRUE(http().has_answered());
+                EndsWith("Connection: close\r\nContent-Length: 0\r\n\r\n"));
   }
 }
 
@@ -272,7 +288,7 @@ TEST_P(Forwarder, RefusesHeadsOfOverAThousandLines) {
   EXPECT_THAT(answer("HTTP/1.1 200 OK\n" + fields), StartsWith("HTTP/1.1 520 "));
   ask(kChunked);
   send("0\r\n" + fields);
-  EXPECT_NE(http().error(), "");
+  EXPECT_TRUE(http().is_malformed());
 }
 
 TEST_P(Forwarder, PassesHeadsOf300Kilobytes) {
@@ -287,8 +303,7 @@ TEST_P(Forwarder, KeepsNoConnectionThoughBothEndsWouldLikeTo) {
               "GET / HTTP/1.1\r\nHost: a\r\nConnection: keep-alive\r\n\r\n");
     EXPECT_THAT(
         answer("HTTP/1.1 " + rest + "Connection: keep-alive\r\nContent-Length: 2\r\n\r\nok"),
-        EndsWith(rest + "Content-Length: 2\r\nConnection: close\r\n\r\nok"));
-    EXPECT_TRUE(http().has_answered());
+        testing::AllOf(HasSubstr("\r\nConnection: close\r\n"), Not(HasSubstr("keep-alive"))));
     EXPECT_EQ(send("DELETE http://a/ HTTP/1.1\r\n\r\n"), "");
   }
 }
@@ -300,7 +315,8 @@ TEST_P(Forwarder, PassesNoFieldThatConnectionNamesButTheBodysFraming) {
       "2\r\n\r\nok";
   const std::string passed = "C: 3\r\nContent-Length: 2\r\nConnection: close\r\n\r\nok";
   EXPECT_EQ(ask("PUT http://a/ HTTP/1.1\r\n" + fields), "PUT / HTTP/1.1\r\nHost: a\r\n" + passed);
-  EXPECT_EQ(answer("HTTP/1.1 200 OK\r\n" + fields), "HTTP/1.1 200 OK\r\n" + passed);
+  EXPECT_EQ(answer("HTTP/1.1 200 OK\r\n" + fields),
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nC: 3\r\nContent-Length: 2\r\n\r\nok");
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from http.client import HTTPResponse
 from pathlib import Path
 from typing import Iterator
 
@@ -53,6 +54,12 @@ def socks(lab: Lab, host: str, port: int, early: bytes = b"") -> tuple[socket.so
 
 def read_all(connection: socket.socket) -> bytes:
     return connection.makefile("rb").read()
+
+
+def read_answer(connection: socket.socket) -> HTTPResponse:
+    answer = HTTPResponse(connection)
+    answer.begin()
+    return answer
 
 
 def test_http_connect(lab: Lab) -> None:
@@ -132,44 +139,80 @@ def test_so_is_a_reset_after_an_interim_answer_that_became_a_100(lab: Lab) -> No
 
 
 def test_a_redirection_ends_though_its_program_has_given_the_upload_up(lab: Lab) -> None:
-    head = b"HTTP/1.1 303 See\r\nContent-Length: 0\r\n%s\r\n"
     with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 9\r\n\r\n") as (program, site):
-        site.sendall(head % b"")
-        assert read_all(program) == head % b"Connection: close\r\n"
+        site.sendall(b"HTTP/1.1 303 See\r\nContent-Length: 2\r\n\r\nok")
+        assert read_answer(program).read() == b"ok"
 
 
-def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) -> None:
-    offer = "GET {} HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
-    with forwarded(lab, offer) as (program, site):
-        site.sendall(b"HTTP/1.1 200 OK\r\nContent-Length : 1\r\n\r\naHTTP/1.1 200 Forged\r\n\r\n")
-        assert read_all(program) == \
-            b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: close\r\n\r\na"
+def test_a_301_does_not_wait_behind_an_upload_that_nobody_reads(lab: Lab) -> None:
+    with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n") as (program, site):
+        program.settimeout(0.5)
+        with suppress(TimeoutError):
+            program.sendall(bytes(40 << 20))
+        program.settimeout(60)
+        site.sendall(b"HTTP/1.1 301 Moved\r\nContent-Length: 2\r\n\r\nok")
+        assert read_answer(program).read() == b"ok"
+
+
+@pytest.mark.parametrize("program", [["curl", "-sx", "127.0.0.1:1080"],
+                                     ["wget", "-qO-", "-e", "http_proxy=127.0.0.1:1080"]],
+                         ids=["curl", "wget"])
+def test_a_site_that_stays_open_cannot_answer_for_the_next(lab, server, program) -> None:
+    answer = b"HTTP/1.1 200 OK\r\nConnection : keep-alive\r\nContent-Length: 4\r\n\r\n"
+    urls = [f"http://{host}:{PORT}/" for host in ("blocked.example", lab.plan.origin.ipv4)]
+    with ThreadPoolExecutor() as pool:
+        printed = pool.submit(lab.output, "client0", ["timeout", 60, *program, *urls])
+        with server.accept()[0] as first:
+            first.recv(999)
+            first.sendall(answer + b"one " + answer + b"fake")
+            with server.accept()[0] as second:
+                second.recv(999)
+                second.sendall(answer + b"two.")
+                assert printed.result() == "one two."
+
+
+def test_a_connection_carries_one_request(lab: Lab) -> None:
+    offer = "GET {0} HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
+    with forwarded(lab, offer + "DELETE {0}file HTTP/1.1\r\n\r\n") as (program, site):
+        site.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: keep-alive\r\n\r\na")
+        answer = read_answer(program)
+        assert answer.will_close and answer.read() == b"a"
         program.sendall(b"GET http://other.example/ HTTP/1.1\r\nCookie: secret\r\n\r\n")
         program.close()
         assert read_all(site) == b""
 
 
-def test_a_connection_carries_one_request_and_one_answer(lab: Lab) -> None:
-    requests = "GET {0} HTTP/1.1\r\n\r\nDELETE {0}file HTTP/1.1\r\n\r\n"
-    answer = b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: %s\r\n\r\na"
-    with forwarded(lab, requests) as (program, site):
-        site.sendall(2 * (answer % b"keep-alive"))
-        assert read_all(program) == answer % b"close"
-        program.close()
-        assert read_all(site) == b""
+def test_a_request_is_sent_though_its_program_wants_no_answer(lab, server) -> None:
+    """A client that is kept from running cannot tell this program from one that has given up. So
+    the relay is paused, and the program tries until the client has seen it close."""
+    request = b"POST http://blocked.example:%d/ HTTP/1.1\r\nContent-Length: 5\r\n\r\nhello" % PORT
+    for _ in range(5):
+        faults.inject(lab, "pause", "relay0")
+        with dial(lab) as beacon:
+            beacon.sendall(request)
+        time.sleep(1)
+        faults.inject(lab, "resume", "relay0")
+        with suppress(ConnectionError, TimeoutError), server.accept()[0] as site:
+            site.settimeout(60)
+            if site.recv(999).endswith(b"hello"):
+                return
+    pytest.fail("no request arrived")
 
 
-@pytest.mark.parametrize("size", [0, 200_000])
-def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server, size) -> None:
+@pytest.mark.parametrize("size, paused", [(0, "relay0"), (200_000, "relay0"), (0, "client0")])
+def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server, size, paused) -> None:
+    if paused == "client0" and fleet.CLIENT.name != "refract-client":
+        pytest.skip("it cannot see how long a request has waited for it")
     request = b"POST http://blocked.example:%d/%%s HTTP/1.1\r\nContent-Length: %%d\r\n\r\n" % PORT
     answer = b"HTTP/1.1 204 Done\r\nConnection: close\r\n\r\n"
-    faults.inject(lab, "pause", "client0")
+    faults.inject(lab, "pause", paused)
     with dial(lab) as impatient:
         impatient.sendall(request % (b"given-up", size) + bytes(size))
+        time.sleep(1)
     with dial(lab) as patient:
         patient.sendall(request % (b"awaited", 0))
         patient.shutdown(socket.SHUT_WR)
-        faults.inject(lab, "resume", "client0")
+        faults.inject(lab, "resume", paused)
         lines = []
         with suppress(TimeoutError):
             while True:
@@ -199,7 +242,7 @@ def test_nor_is_one_whose_forwarder_needs_several_bytes_to_learn_that(lab, serve
 def test_a_site_that_sends_on_is_reset_once_its_program_has_gone(lab: Lab) -> None:
     with forwarded(lab, "HEAD {} HTTP/1.1\r\n\r\n") as (program, site):
         site.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
-        assert read_all(program).startswith(b"HTTP/1.1 200 ")
+        assert program.recv(999).startswith(b"HTTP/1.1 200 ")
         program.close()
         assert read_all(site) == b""
         with pytest.raises(ConnectionError):
@@ -220,17 +263,15 @@ def test_a_cut_upload_is_an_error_though_its_site_has_answered_early(lab: Lab) -
             read_all(program)
 
 
-@pytest.mark.xfail(reason="bug 1722", strict=True, raises=AssertionError)
-def test_an_early_answer_is_whole_though_its_site_resets(lab: Lab) -> None:
+def test_an_early_body_is_whole_though_its_site_resets(lab: Lab) -> None:
     with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 9\r\n\r\n") as (program, site):
         site.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
-        answer = program.recv(1)
-        site.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        site.close()
-        with suppress(ConnectionError):
-            while more := program.recv(100):
-                answer += more
-        assert answer.endswith(b"ok")
+        with read_answer(program) as answer:
+            assert answer.read(2) == b"ok"
+            site.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            site.close()
+            with pytest.raises(ConnectionError):
+                answer.read()
 
 
 def test_an_upload_with_malformed_chunks_fails_at_both_ends(lab: Lab) -> None:

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 1721 holds a redirection's last byte while the upload goes on. With no body that byte is the head's, so curl went on sending, and the reset dropped it.
 
-**Fix.** The site's reset releases the last byte of a redirection. That of a 2xx stays held ([bug 1722](../open/1722-the-held-byte-is-lost-at-a-reset.md)).
+**Fix.** The site's reset releases the last byte of a redirection. That of a 2xx stays held ([bug 1722](1722-the-held-byte-is-lost-at-a-reset.md)).
 
 **Cost.** A program may follow the redirection and never notice that the site cut its upload.
 

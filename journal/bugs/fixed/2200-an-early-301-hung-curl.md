@@ -8,4 +8,6 @@
 
 **Fix.** That commit is undone, since a 301 is a common early answer. By reading, a 302 or 303 does the same, which is bug 1725.
 
-**Test.** `Forwarder.NorALastingRedirection` is again a strict expected failure, so it fails if a 301 is held.
+A 301 now waits only [while the tunnel keeps up](../../decisions/http-answers-are-copied.md#early-redirections).
+
+**Test.** `test_a_301_does_not_wait_behind_an_upload_that_nobody_reads`.

@@ -25,12 +25,6 @@ bool is_for_websocket(const Http1Head& head) {
          absl::EqualsIgnoreCase(std::string(head.find("upgrade").value_or("")), "websocket");
 }
 
-// Other redirections ask for the same request elsewhere.
-bool accepts_body(const Http1Head& answer) {
-  constexpr unsigned kFound = 302, kSeeOther = 303;
-  return answer.status / 100 == 2 || answer.status == kFound || answer.status == kSeeOther;
-}
-
 // RFC 9110 section 7.6.1. A body passes as it came, so its framing must too, whoever names it.
 std::set<std::string> fields_of_one_connection(const Http1Head& head) {
   std::set<std::string> names{"host", "connection", "keep-alive", "upgrade", "http2-settings"};
@@ -46,21 +40,23 @@ std::set<std::string> fields_of_one_connection(const Http1Head& head) {
   return names;
 }
 
-// Ends a head with its fields, and with `ours` in place of those that concern only one connection.
-Bytes with_fields(std::string text, const Http1Head& head, std::string_view ours) {
+// The fields that concern more than one connection.
+std::string passed_fields(const Http1Head& head) {
   const std::set<std::string> left_out = fields_of_one_connection(head);
+  std::string text;
   for (const auto& [name, value] : head.fields) {
     const std::string lower = absl::AsciiStrToLower(name);
-    const bool own = left_out.contains(lower) || lower.starts_with("proxy-");
-    text += own ? "" : fmt::format("{}: {}\r\n", name, value);
+    if (!left_out.contains(lower) && !lower.starts_with("proxy-")) {
+      text += fmt::format("{}{}{}\r\n", name, name.empty() ? "" : ": ", value);
+    }
   }
-  return to_bytes(as_bytes(fmt::format("{}{}\r\n", text, ours)));
+  return text;
 }
 
+// Ours come first, so that a program which gives up on some odd line has seen them.
 Bytes answer_head(const Http1Head& head, std::string_view ours) {
-  return with_fields(
-      fmt::format("HTTP/1.{} {:03} {}\r\n", head.version % 10, head.status, head.reason), head,
-      ours);
+  return to_bytes(as_bytes(fmt::format("HTTP/1.{} {} {}\r\n{}{}\r\n", head.version % 10,
+                                       head.status, head.reason, ours, passed_fields(head))));
 }
 
 // Takes the front of `input` that is sound and belongs to the parser's message.
@@ -85,20 +81,16 @@ Bytes http_refusal(unsigned status, std::string_view why) {
 }
 
 HttpForwarder::HttpForwarder(Http1Parser request, std::string_view authority, std::string_view path)
-    : request_(std::move(request)),
-      answer_(request_.head().method == "HEAD" ? Http1Parser::Kind::kResponsesToHead
-                                               : Http1Parser::Kind::kResponses,
-              kLongestHead) {
+    : request_(std::move(request)) {
   const Http1Head& head = request_.head();
   awaits_continue_ = head.find("expect").has_value();
   // Told to close, a site may stop reading at its answer, or leave that answer's end unmarked.
-  request_head_ =
-      with_fields(fmt::format("{} {}{} HTTP/1.{}\r\nHost: {}\r\n", head.method,
-                              path.starts_with('/') ? "" : "/", path, head.version % 10, authority),
-                  head,
-                  is_for_websocket(head) ? kUpgrades
-                  : head.keep_alive      ? kStays
-                                         : kCloses);
+  const std::string_view ours = is_for_websocket(head) ? kUpgrades
+                                : head.keep_alive      ? kStays
+                                                       : kCloses;
+  request_head_ = to_bytes(as_bytes(fmt::format(
+      "{} {}{} HTTP/1.{}\r\nHost: {}\r\n{}{}\r\n", head.method, path.starts_with('/') ? "" : "/",
+      path, head.version % 10, authority, passed_fields(head), ours)));
 }
 
 ByteView HttpForwarder::own_part(ByteView from_program) {
@@ -108,9 +100,6 @@ ByteView HttpForwarder::own_part(ByteView from_program) {
   const ByteView own = take_body(request_, from_program);
   awaits_continue_ &= own.empty();
   has_sent_more_ |= !from_program.empty();
-  if (request_.failed()) {
-    error_ = "the chunks of a program's HTTP request are malformed";
-  }
   return own;
 }
 
@@ -119,21 +108,25 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
   while (stage_ == Stage::kHead && !from_site.empty()) {
     append(passed, read_head(from_site));
   }
-  if (stage_ == Stage::kWebSocket) {
-    append(passed, from_site);
-  } else if (stage_ == Stage::kBody) {
-    append(passed, take_body(answer_, from_site));
-    stage_ = answer_.state() == Http1Parser::State::kDone ? Stage::kAnswered : stage_;
-    error_ = answer_.failed() ? "the chunks of a site's HTTP answer are malformed" : error_;
-    if (stage_ == Stage::kAnswered && awaits_upload_) {
-      last_byte_ = {passed.back()};
-      passed.pop_back();
-    }
-  }
-  if (!request_.is_reading()) {
+  if (request_.state() == Http1Parser::State::kDone) {
     append(passed, stop_waiting());
   }
+  if (early_) {
+    append(passed, early_->pass(from_site));
+  } else if (stage_ != Stage::kRefused) {
+    append(passed, from_site);
+  }
   return passed;
+}
+
+bool HttpForwarder::may_wait_in_vain() const {
+  return early_ && early_->holds_end() && answer_.head().status / 100 != 2;
+}
+
+bool HttpForwarder::has_accepted_body() const {
+  constexpr unsigned kFound = 302, kSeeOther = 303;
+  const unsigned status = answer_.head().status;
+  return status / 100 == 2 || status == kFound || status == kSeeOther;
 }
 
 // A program sees for itself that a body is cut, or that no answer has come. But a browser takes
@@ -144,8 +137,8 @@ Bytes HttpForwarder::read_end(bool has_begun) {
              : stop_waiting();
 }
 
-// Java repeats a request that has drawn nothing but a 100. The last byte of a 2xx stays held: with
-// a whole answer, curl would take its cut upload for a success.
+// Java repeats a request that has drawn nothing but a 100. The end of an early 2xx stays held:
+// with a whole answer, curl would take its cut upload for a success.
 Bytes HttpForwarder::read_failure(tunnel::Ending ending) {
   const bool is_sites = ending == tunnel::Ending::kReset;
   if (stage_ == Stage::kHead && std::exchange(has_hidden_answer_, false)) {
@@ -161,12 +154,10 @@ Bytes HttpForwarder::read_failure(tunnel::Ending ending) {
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {
-  answer_.read(from_site);
-  if (answer_.failed()) {
-    return refuse("The site's answer is not valid HTTP.");
-  }
-  if (answer_.state() == Http1Parser::State::kHead) {
-    return {};
+  const AnswerHead::State state = answer_.read(from_site);
+  if (state != AnswerHead::State::kDone) {
+    return state == AnswerHead::State::kReading ? Bytes()
+                                                : refuse("The site's answer is not valid HTTP.");
   }
   const Http1Head& head = answer_.head();
   if (head.status == kSwitchingProtocols) {
@@ -180,10 +171,7 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
     return answer_head(head, kUpgrades);
   }
   if (head.status / 100 != 1) {
-    stage_ = Stage::kBody;
-    awaits_upload_ =
-        request_.is_reading() && !awaits_continue_ && accepts_body(head) && head.keep_alive;
-    return answer_head(head, kCloses);
+    return begin_body(head);
   }
   // A program needs the sign of life, but may take any other interim answer for the final one, and
   // the final one for the next site's.
@@ -192,12 +180,38 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
                           ? head.status == kContinue && std::exchange(awaits_continue_, false)
                           : request_.head().version > 10;
   has_hidden_answer_ |= passes && head.status != kContinue;
-  answer_.restart();
+  answer_ = {};
   return passes ? to_bytes(as_bytes("HTTP/1.1 100 Continue\r\n\r\n")) : Bytes();
 }
 
+Bytes HttpForwarder::begin_body(Http1Head head) {
+  constexpr unsigned kNoContent = 204, kNotModified = 304, kFirstError = 400;
+  stage_ = Stage::kBody;
+  // Otherwise the upload would stop on plain TCP too, or the site has refused it.
+  const bool awaits_upload = request_.is_reading() && !awaits_continue_ && head.keep_alive &&
+                             head.status < kFirstError && request_.head().version > 10;
+  if (!awaits_upload) {
+    return answer_head(head, kCloses);
+  }
+  if (head.status == kNoContent || head.status == kNotModified ||
+      request_.head().method == "HEAD") {
+    return early_.emplace().pass(answer_head(head, kCloses));
+  }
+  if (head.chunked) {
+    early_.emplace();
+  } else if (head.content_length) {
+    early_.emplace(*head.content_length);
+    head.version = 11;
+    std::erase_if(head.fields, [](const Http1Head::Field& field) {
+      return absl::EqualsIgnoreCase(field.name, "content-length");
+    });
+    head.fields.push_back({"Transfer-Encoding", "chunked"});
+  }
+  return answer_head(head, kCloses);
+}
+
 Bytes HttpForwarder::refuse(std::string_view why) {
-  stage_ = Stage::kAnswered;
+  stage_ = Stage::kRefused;
   return http_refusal(kUnreadableAnswer, why);
 }
 

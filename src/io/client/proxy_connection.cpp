@@ -21,6 +21,8 @@ constexpr size_t kHandshakeRead = 4096;
 constexpr size_t kLongRequest = 16 << 10, kMostLongRequests = 128;
 // For a program to react to a reply: if that cannot be seen, and at the most.
 constexpr Duration kTimeForReply = 200ms, kMostTimeForReply = 5s;
+// A program that closes so soon after its request has not given up: it wants no answer.
+constexpr Duration kAtOnce = 500ms;
 constexpr Duration kReplyLookInterval = 5ms;
 // A program that has been redirected, and then sends nothing for so long, has given its upload up.
 constexpr Duration kLongestUploadPause = 3s;
@@ -67,9 +69,9 @@ void ProxyConnection::handle_event(Kind kind) {
     program_.queue(handshake_.reply(std::nullopt));
     replied_ = handshake_.is_http_connect() ? std::optional(now()) : std::nullopt;
     program_.refresh();
+    look_for_early_close();
     // Where it cannot be seen, its FIN may wait behind its body.
-    const bool asks =
-        handshake_.forwarder() != nullptr && !program_.insight().unread && program_.backlog() > 0;
+    const bool asks = awaits_answer() && !program_.insight().unread && program_.backlog() > 0;
     if (asks) {
       ask_if_there();
     }
@@ -129,8 +131,10 @@ void ProxyConnection::shake_hands() {
       return;
     }
     set_request_size(0);
+    requested_ = now() - os::time_since_input(handle_of(socket()));
     stream_ = loop_.router().open(entrance_, handshake_.destination(), now());
     loop_.adopt(*stream_, shared(this));
+    look_for_early_close();
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
   }
@@ -142,23 +146,34 @@ void ProxyConnection::set_request_size(size_t bytes) {
 }
 
 void ProxyConnection::await_stream() {
+  look_for_early_close();
   // Behind a forwarder such as ssh, a close takes several bytes and round trips to show.
   const bool is_due = doubted_until_ ? now() >= *doubted_until_ : sent_ahead_ == 0;
-  const bool asks = is_due && sent_ahead_ < kStartOfEveryAnswer.size() &&
-                    handshake_.forwarder() != nullptr && has_finished();
+  const bool asks =
+      is_due && sent_ahead_ < kStartOfEveryAnswer.size() && awaits_answer() && has_finished();
   if (asks) {
     ask_if_there();
+    look_for_early_close();
     if (doubted_until_) {
       doubted_until_ = now() + kTimeForReply;
     }
   }
-  if (program_.broken()) {
+  if (program_.broken() && !wants_no_answer_) {
     end(Ending::kReset);
   } else if (doubted_until_) {
     is_due && !asks ? begin() : wake_by(*doubted_until_);
   } else if (const auto failure = loop_.router().ending(*stream_)) {
     refuse(handshake_.reply(failure));
   }
+}
+
+// Where a program cannot be seen, its close shows as a reset behind its FIN, once it is asked.
+void ProxyConnection::look_for_early_close() {
+  if (!awaits_answer() || now() > requested_ + kAtOnce) {
+    return;
+  }
+  wants_no_answer_ = has_finished() && (program_.insight().closed || program_.broken());
+  wake_by(now() + kAtOnce / 5);
 }
 
 bool ProxyConnection::has_finished() const {
@@ -213,6 +228,10 @@ void ProxyConnection::carry() {
   upload();
   if (client::HttpForwarder* http = handshake_.forwarder()) {
     forward_http(*http);
+    if (http->has_refused()) {
+      refuse({});
+      return;
+    }
   } else {
     download();
   }
@@ -262,15 +281,18 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
     answer(ending == Ending::kFinished ? http.read_end(sent_ahead_ > 0)
                                        : http.read_failure(*ending));
   }
-  if (http.may_wait_in_vain() && !program_.readable()) {
+  // Behind unread bytes a program's silence shows only once they have all been sent, which can take
+  // minutes. That wait is only for an upload that the site has accepted.
+  const bool is_backed_up = program_.readable() && router.writable(*stream_) == 0;
+  if (http.may_wait_in_vain() && is_backed_up && !http.has_accepted_body()) {
+    answer(http.stop_waiting());
+  } else if (http.may_wait_in_vain() && !program_.readable()) {
     upload_due_ = std::min(upload_due_, now() + kLongestUploadPause);
     now() >= upload_due_ ? answer(http.stop_waiting()) : wake_by(upload_due_);
   }
-  if (!http.error().empty() && !std::exchange(malformed_, true)) {
-    spdlog::warn("reset a connection: {}", http.error());
+  if (http.is_malformed() && !std::exchange(malformed_, true)) {
+    spdlog::warn("reset a connection: the chunks of a program's HTTP request are malformed");
     end_.cut();
-  } else if (http.has_answered() && !malformed_) {
-    end_.dismiss();
   }
 }
 
@@ -283,6 +305,7 @@ void ProxyConnection::await_news() {
 
 void ProxyConnection::refuse(ByteView reply) {
   release(Ending::kReset);
+  ready_ = false;
   refused_ = true;
   deadline_ = now() + kRefusalTimeout;
   answer(reply);

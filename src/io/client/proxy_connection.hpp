@@ -33,6 +33,8 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   bool open_port();
   void tend_association();
   void await_stream();
+  void look_for_early_close();
+  bool awaits_answer() { return handshake_.forwarder() != nullptr && !wants_no_answer_; }
   [[nodiscard]] bool has_finished() const;
   void ask_if_there();
   void begin();
@@ -61,6 +63,9 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   tunnel::StreamEnd end_;
   // How much of the next bytes for the program ask_if_there() has sent already.
   size_t sent_ahead_ = 0;
+  // When its request arrived, and whether it closed right behind that.
+  Instant requested_{};
+  bool wants_no_answer_ = false;
   // The stream is open, but until then the program may turn out to have gone.
   std::optional<Instant> doubted_until_;
   // When CONNECT was answered, for as long as the stream's bytes must wait behind that.

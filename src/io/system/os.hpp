@@ -71,6 +71,8 @@ bool send_fin(int socket);
 // From now on, closing it is no reset.
 void close_cleanly(int socket);
 size_t waiting_bytes(int socket);
+// How long ago its last bytes arrived, or zero if the system does not say.
+Duration time_since_input(int socket);
 // Lets so many wait, or as many as the system allows, and tells the peer. Some must wait already.
 void widen_window(int socket, int bytes = INT32_MAX);
 // What the peer has not acknowledged, in bytes and FINs. It is known to be `at_most`, which is the

@@ -75,6 +75,10 @@ void keep_alive(int socket, std::chrono::seconds silence) {
 
 // The buffer grows to hold the low-water mark, up to a far higher limit than SO_RCVBUF's, and stays
 // so. Only a read announces the room.
+Duration time_since_input(int socket) {
+  return get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_last_data_recv * 1ms;
+}
+
 void widen_window(int socket, int bytes) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, bytes);
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);

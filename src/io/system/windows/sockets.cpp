@@ -82,6 +82,8 @@ void prepare_stream(int socket) {
 void keep_alive(int socket, std::chrono::seconds silence) { set_keep_alive(socket, silence, 12s); }
 
 // Without insight() nobody knows when to.
+Duration time_since_input(int /*socket*/) { return {}; }
+
 void widen_window(int /*socket*/, int /*bytes*/) {}
 
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {

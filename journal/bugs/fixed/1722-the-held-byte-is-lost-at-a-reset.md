@@ -1,4 +1,4 @@
-# Bug 1722: by `http://`, an early answer lacks its last byte if the site resets (open)
+# Bug 1722: by `http://`, an early answer lacks its last byte if the site resets
 
 **Found by** a tester (a model), on the running programs.
 
@@ -14,6 +14,8 @@
 | With `close`, and the byte held | All but that byte | 56 |
 | With `close`, and the byte released | All of it | 0 |
 
-So the cut upload would look like a success, which is worse. The root is that of [bug 1725](1725-the-held-byte-hangs-a-program.md).
+So the cut upload would look like a success, which is worse. The root is that of [bug 1725](../open/1725-the-held-byte-hangs-a-program.md).
 
-**Test.** `test_an_early_answer_is_whole_though_its_site_resets` is expected to fail.
+**Fix.** [The answer is now copied](../../decisions/http-answers-are-copied.md), and an early one goes in chunks. So only framing waits: curl prints all of it, and has its error.
+
+**Tests.** `test_an_early_body_is_whole_though_its_site_resets` and `Forwarder.EveryByteOfAnEarlyBodyFlowsAtOnce`.

@@ -12,4 +12,4 @@
 
 **Test.** `Forwarder.PassesAnAnswersChunksAsProgramsTakeThem`.
 
-**What is left.** Another tester (a model) found that the lines `2 x=y` and `0x2` still make wget post again. No fix was tried. `Forwarder.SoItDoesWithJunkAroundASize` is expected to fail.
+**What is left.** Another tester (a model) found that the lines `2 x=y` and `0x2` still make wget post again. [The answer is now copied](../../decisions/http-answers-are-copied.md), which ends that. Test: `Forwarder.SaysCloseAndCopiesWhateverFollowsTheHead`.
