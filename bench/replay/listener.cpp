@@ -22,14 +22,14 @@ Listener::Listener(const config::Fleet& fleet, const config::NodeKeys& keys)
   io::checked(setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer, sizeof buffer),
               "size a buffer");
   const config::Tap& tap = fleet.taps.at(0);
-  port_.set_taps(relay::Port::Listed::of({&tap, 1}));
+  port_.set_taps(relay::RouteGroup::Member::of({&tap, 1}));
   tap_ = port_.find(tap.id);
 }
 
 void Listener::step() {
   if (io::boot_now() >= next_ping_) {
     next_ping_ = io::boot_now() + kPingInterval;
-    tap_->caught_up = tap_->mark();
+    relay::RouteGroup::note_caught_up(*tap_);
     port_.ping_due(0, true, io::boot_now());
   }
   sink_.flush();

@@ -26,9 +26,8 @@ struct Context {
   Egress& egress;
   Port port;
   WallTime wall_time;
-  // When the shard started, or last woke from a pause.
-  Instant running_since;
 
+  RouteGroup& group = port.group();
   EgressPolicy policy = settings->egress_policy();
   crypto::TokenMint mint{settings->backplane_key()};
   Stats stats;
@@ -45,23 +44,6 @@ struct Context {
   Sessions sessions;
 
   [[nodiscard]] crypto::Envelope wills() const { return crypto::Envelope(settings->keys().wills); }
-  // Our own pause must not pass for a tap's silence (rules 1 and B).
-  [[nodiscard]] bool has_just_woken(Instant now) const {
-    return now < running_since + backplane::kSilence;
-  }
-  [[nodiscard]] bool is_silent(const Tap* tap, Instant now) const {
-    return tap == nullptr || (!tap->is_live(now) && !has_just_woken(now));
-  }
-  // Whether the tap must know of the client's flows.
-  [[nodiscard]] bool counts_on(const config::Tap& tap, const IpAddress& client) {
-    return tap.carries(client) && !port.find(tap.id)->is_new();
-  }
-  // Whether such a tap is silent, so that no flow can be claimed.
-  [[nodiscard]] bool awaits_a_tap_for(const IpAddress& client, Instant now) {
-    return std::ranges::any_of(settings->fleet().taps, [&](const config::Tap& tap) {
-      return counts_on(tap, client) && is_silent(port.find(tap.id), now);
-    });
-  }
 };
 
 }  // namespace refract::relay

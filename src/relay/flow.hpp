@@ -15,14 +15,6 @@ struct HeldPacket {
   Bytes packet;
 };
 
-// What a shard has learned of a tap, for the flows whose gate it is.
-enum class GateNews : uint8_t {
-  kLinkDown,
-  kAway,  // Tap::is_away
-  kBack,
-  kGone,  // It has started empty or left the fleet, and will never answer an open claim.
-};
-
 // Nearly every message is a client's packet on an owned flow, of which its tap has no doubt.
 inline bool is_usual(const backplane::Header& header) {
   return header.kind == backplane::Kind::kDiverted && header.number == backplane::kNoDoubt;

@@ -28,9 +28,9 @@ Shard::Shard(const std::shared_ptr<const Settings>& settings, uint8_t index, bac
                .port = {identity(*settings, index, random),
                         [this](uint16_t tap) { return context_.settings->pair_key(tap); }, sink,
                         settings->self().shards},
-               .wall_time = wall_time,
-               .running_since = now},
+               .wall_time = wall_time},
       ping_at_(now) {
+  context_.group.note_start(now);
   list_taps();
 }
 
@@ -41,9 +41,9 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
   if (settings->bundle_serial() > context_.settings->bundle_serial()) {
     context_.sessions.announce_bundle(now);
   }
-  for (const auto& [id, tap] : context_.port.taps()) {
+  for (const auto& [id, tap] : context_.group.taps()) {
     if (std::ranges::count(settings->fleet().taps, id, &config::Tap::id) == 0) {
-      tell_flows(tap, GateNews::kGone, flows_, now);
+      flows_.tell_news(tap, GateNews::kGone, now);
     }
   }
   for (const config::Relay& relay : context_.settings->fleet().relays) {
@@ -62,7 +62,7 @@ void Shard::list_taps() {
   for (const config::Relay& relay : context_.settings->fleet().relays) {
     shards += relay.shards;
   }
-  context_.port.set_taps(Port::Listed::of(context_.settings->fleet().taps), shards);
+  context_.port.set_taps(RouteGroup::Member::of(context_.settings->fleet().taps), shards);
   context_.port.set_relays(context_.settings->fleet());
   std::erase_if(catch_ups_, [&](const auto& tap) { return !context_.port.find(tap.first); });
 }
@@ -109,7 +109,7 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     return;
   }
   context_.departures.handle_pong(tap, *message);
-  catch_ups_[tap.id].handle_pong(tap, flows_, now);
+  tell_news(tap, now);
   if (catch_ups_[tap.id].is_due()) {
     catch_up_at_ = now;
   }
@@ -162,60 +162,41 @@ void Shard::notice_stall(Instant now) {
   if (stall > backplane::kPingInterval) {
     context_.admission.add_lag(stall, stall);
     excuse_taps(stall, now);
-    for (auto& [id, catch_up] : catch_ups_) {
-      catch_up.note_pause(stall);
-    }
+    context_.group.note_pause(stall, now);
     ping_at_ = now;
-  }
-  if (stall > backplane::kSilence) {
-    context_.running_since = now;
   }
 }
 
 // Taps' answers that wait in our socket must not pass for their silence (rule 1).
 void Shard::excuse_taps(Duration deaf_for, Instant now) {
-  for (auto& [id, tap] : context_.port.taps()) {
+  for (auto& [id, tap] : context_.group.taps()) {
     tap.pings.note_deafness(deaf_for, now);
   }
 }
 
-void Shard::note_refused_taps(Instant now) {
-  for (auto& [id, tap] : context_.port.taps()) {
-    tap.is_refused = false;
-  }
-  const auto& listed = context_.settings->fleet().taps;
-  for (const config::Tap& silent : listed) {
-    const Tap& tap = *context_.port.find(silent.id);
-    const Standing standing = tap.standing(now);
-    if (standing != Standing::kPrompt && standing != Standing::kNew) {
-      for (const config::Tap& each : listed) {
-        context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
-      }
+// Call before anything else is sent to a tap that has answered.
+void Shard::tell_news(Tap& tap, Instant now) {
+  for (const GateNews news : RouteGroup::take_news(tap)) {
+    if (news == GateNews::kGone) {
+      catch_ups_[tap.id].note_restart();
     }
+    flows_.tell_news(tap, news, now);
   }
 }
 
 void Shard::count_taps(Instant now) {
-  // The operator is not told of a few late pongs.
-  constexpr Duration kWorthTelling = 1s;
-  // A tap that is late for over a fifth of the time comes to that too.
-  constexpr Duration kForgiven = backplane::kPingInterval / 4;
   Stats& stats = context_.stats;
   stats.taps_up = 0;
   stats.is_cut_off = true;
   stats.silent_taps.clear();
   stats.narrow_taps.clear();
-  for (const auto& [id, tap] : context_.port.taps()) {
+  for (const auto& [id, tap] : context_.group.taps()) {
     const Standing standing = tap.standing(now);
     stats.taps_up += standing < Standing::kSilent ? 1 : 0;
-    const bool is_late = standing >= Standing::kLate;
     if (standing == Standing::kNarrow) {
       stats.narrow_taps.insert(id);
     }
-    Duration& late_for = late_for_[id];
-    late_for = std::clamp<Duration>(late_for + (is_late ? backplane::kPingInterval : -kForgiven),
-                                    0s, kWorthTelling);
-    if (!is_late || (late_for < kWorthTelling && tap.channel.boot != 0)) {
+    if (!RouteGroup::stays_late(tap, now)) {
       stats.is_cut_off = false;
     } else if (standing != Standing::kNew) {
       stats.silent_taps.insert(id);
@@ -253,12 +234,12 @@ void Shard::ping(Instant now) {
   context_.admission.review(settings, now);
   review_seats(now);
   stats.load = context_.admission.load(settings);
+  context_.group.review(now);
   count_taps(now);
   const auto refusal = context_.admission.check_tunnel(settings);
   const bool accepting =
       settings.fleet().handoffs && (context_.admission.is_accepting(settings) ||
                                     (refusal && context_.sessions.could_lift(*refusal)));
-  note_refused_taps(now);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;
   catch_up_at_ = now;
@@ -266,8 +247,10 @@ void Shard::ping(Instant now) {
 
 void Shard::catch_up(Instant now) {
   catch_up_at_ = kNever;
-  for (auto& [id, tap] : context_.port.taps()) {
-    if (catch_ups_[id].advance(context_, tap, flows_, now)) {
+  for (auto& [id, tap] : context_.group.taps()) {
+    context_.group.review_absence(tap, now);
+    tell_news(tap, now);
+    if (catch_ups_[id].advance(context_.group, tap, flows_, now)) {
       catch_up_at_ = now + kCatchUpInterval;
     }
   }

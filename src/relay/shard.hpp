@@ -45,7 +45,7 @@ class Shard {
   void list_taps();
   void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
-  void note_refused_taps(Instant now);
+  void tell_news(Tap& tap, Instant now);
   void count_taps(Instant now);
   void review_seats(Instant now);
   void ping(Instant now);
@@ -55,8 +55,6 @@ class Shard {
   FlowTable flows_{context_};
   Collector collector_{context_.port, context_.timers};
   std::map<uint16_t, CatchUp> catch_ups_;
-  // By tap: how long it has lately failed to answer in time.
-  std::map<uint16_t, Duration> late_for_;
   Instant ping_at_;
   Backlog backlog_;
   Instant catch_up_at_ = kNever;

@@ -11,10 +11,14 @@ namespace {
 
 using namespace backplane;
 
+RouteGroup::Member listed(uint16_t id, const Endpoint& at = {}) {
+  return {{{.id = id, .address = at.address, .port = at.port}}};
+}
+
 // A port, and a tap that answers by hand.
 class Ports : public testing::Test, Sink {
  protected:
-  Ports() { port.set_taps(std::array{Port::Listed{1}}); }
+  Ports() { port.set_taps({listed(1)}); }
 
   MutableBytes datagram(const Endpoint&, size_t size) override { return sent.emplace_back(size); }
 
@@ -72,7 +76,7 @@ TEST_F(Ports, KeepToATapsOldPortUntilItAnswersAtItsNewOne) {
   const Endpoint old = tap.endpoint;
   const Endpoint moved{old.address, 7400};
   ASSERT_TRUE(port.open(pong(start, start), start));
-  port.set_taps(std::array{Port::Listed{1, moved}});
+  port.set_taps({listed(1, moved)});
   port.ping_due(0, true, start + kPingInterval);
   EXPECT_EQ(tap.endpoint, old);
   port.ping_due(0, true, start + 1s);
@@ -92,7 +96,7 @@ TEST_F(Ports, LeaveATapsOldAddressAtOnce) {
   const Tap& tap = *port.find(1);
   const Endpoint moved{IpAddress::parse("198.19.128.99").value(), tap.endpoint.port};
   ASSERT_TRUE(port.open(pong(start, start), start));
-  port.set_taps(std::array{Port::Listed{1, moved}});
+  port.set_taps({listed(1, moved)});
   for (const Duration later : std::array<Duration, 3>{kPingInterval, 1s, 2s}) {
     port.ping_due(0, true, start + later);
     EXPECT_EQ(tap.endpoint, moved);
@@ -101,8 +105,8 @@ TEST_F(Ports, LeaveATapsOldAddressAtOnce) {
 
 TEST_F(Ports, DoNotFloodABackplaneThatIsSlow) {
   constexpr Duration kDelay = 500ms;
-  std::vector<Port::Listed> taps(24);
-  std::ranges::generate(taps, [id = uint16_t{0}]() mutable { return Port::Listed{++id}; });
+  std::vector<RouteGroup::Member> taps(24);
+  std::ranges::generate(taps, [id = uint16_t{0}]() mutable { return listed(++id); });
   port.set_taps(taps, 150);
   std::deque<Header> on_their_way;
   for (Instant now = start; now < start + 5s; now += kPingInterval) {

@@ -65,8 +65,10 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   void run(Duration time) {
     for (const Instant end = now + time; now < end; now += 1ms) {
       for (auto& [id, relay] : relays) {
-        for (auto& [tap_id, tap] : relay->port.taps()) {
-          tap.caught_up = id == lagging ? 0 : tap.mark();
+        for (auto& [tap_id, tap] : relay->port.group().taps()) {
+          if (id != lagging) {
+            refract::relay::RouteGroup::note_caught_up(tap);
+          }
         }
         if (now.time_since_epoch() % kPingInterval == 0ms && !silent.contains(id)) {
           relay->port.ping_due(loads[id], !full.contains(id), now);
@@ -135,9 +137,9 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
 
   // To the relays, these taps are three of many. The others never answer.
   void enlarge_fleet() {
-    std::vector<Port::Listed> listed = Port::Listed::of(fleet.taps);
+    auto listed = refract::relay::RouteGroup::Member::of(fleet.taps);
     for (uint16_t i = 3; i < 100; ++i) {
-      listed.push_back({static_cast<uint16_t>(100 + i)});
+      listed.push_back({{{.id = static_cast<uint16_t>(100 + i), .port = 0}}});
     }
     for (auto& [id, relay] : relays) {
       relay->port.set_taps(listed, 1000);

@@ -44,7 +44,7 @@ class MockRelay : public backplane::Sink {
 
   // It has the roster of the whole `fleet`, however few of its taps it talks to.
   void list(std::span<const config::Tap> taps, const config::Fleet& fleet = small_fleet()) {
-    auto listed = refract::relay::Port::Listed::of(taps);
+    auto listed = refract::relay::RouteGroup::Member::of(taps);
     for (const config::Tap& tap : fleet.taps) {
       const bool is_listed = std::ranges::count(taps, tap.id, &config::Tap::id) > 0;
       listed.front().roster_part += is_listed ? 0 : roster_part(tap);

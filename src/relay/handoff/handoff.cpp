@@ -149,7 +149,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (failure_) {
     return *failure_;
   }
-  if (context_.port.roster() != roster_) {
+  if (context_.group.epoch() != group_epoch_) {
     return Outcome::kFleetDiffers;
   }
   if (context_.port.clock_steps() != clock_steps_) {
@@ -163,8 +163,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     return notices.settled(now) ? Decision(Outcome::kNoGate) : Wait{};
   }
   // Other taps hold the decoy's packets back for the gate, until the flow is released.
-  if (const Tap* gate = context_.port.find(route_.gate);
-      context_.is_silent(gate, now) || !gate->has_link || gate->channel.boot != gate_boot_) {
+  if (const Tap* gate = context_.port.find(route_.gate); context_.group.is_silent(gate, now) ||
+                                                         !gate->has_link() ||
+                                                         gate->channel.boot != gate_boot_) {
     return Outcome::kNoGate;
   }
   if (!follower_->knows_terms()) {

@@ -81,7 +81,7 @@ class Handoff {
   Route route_;
   std::optional<Outcome> failure_;
   // Under which the watch was sent.
-  uint32_t roster_ = context_.port.roster();
+  uint32_t group_epoch_ = context_.group.epoch();
   uint32_t clock_steps_ = context_.port.clock_steps();
   // When the first and the last tap took the watch.
   Instant first_watched_at_ = kNever;

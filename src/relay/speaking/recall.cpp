@@ -37,7 +37,7 @@ tcp::Recalled Recall::fetch(int64_t offset, MutableBytes bytes, Instant now) {
   }
   // An abort would not reach the client either, which would then wait in silence.
   if (const Tap* gate = context_.port.find(notices_.gate());
-      gate != nullptr && (!gate->has_link || context_.is_silent(gate, now))) {
+      gate != nullptr && (!gate->has_link() || context_.group.is_silent(gate, now))) {
     search_->give_up_at = now + kLongestSearch;
     return tcp::Recalled::kAwaited;
   }

@@ -59,10 +59,9 @@ void Stragglers::answer(const backplane::Message& straggler, const Tap& tap, Ins
 void Stragglers::tell_gate(tcp::Segment segment, const Tap& closer, Instant now) {
   segment.payload = {};
   const Bytes headers = tcp::to_packet(segment);
-  for (const config::Tap& listed : context_.settings->fleet().taps) {
-    if (listed.id != closer.id && listed.carries(segment.source.address)) {
-      context_.port.send(*context_.port.find(listed.id), backplane::Kind::kStraggler, 0, headers,
-                         now);
+  for (Tap* tap : context_.group.carrying(segment.source.address)) {
+    if (tap != &closer) {
+      context_.port.send(*tap, backplane::Kind::kStraggler, 0, headers, now);
     }
   }
 }

@@ -139,7 +139,7 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
   }
   auto voice =
       std::make_unique<Voice>(context, notices, std::move(part), legacy, last, distance, now);
-  if (!gate.has_link || gate.unlinked_until > began) {
+  if (!gate.has_link() || gate.unlinked_until() > began) {
     voice->handle_lost_link();
   }
   return voice;

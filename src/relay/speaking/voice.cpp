@@ -503,7 +503,7 @@ bool Voice::is_waiting_for_start(ByteView packet) const {
   }
   const Tap* gate = context_.port.find(gate_id_);
   const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
-  return gate != nullptr && gate->has_link && segment && segment->end() != segment->seq &&
+  return gate != nullptr && gate->has_link() && segment && segment->end() != segment->seq &&
          segment->has(tcp::kAck) && !segment->has(tcp::kSyn) &&
          segment->ack == cold_.first_byte + static_cast<int64_t>(cold_.handoff_at);
 }
@@ -521,8 +521,8 @@ bool Voice::would_show_gap(ByteView packet) {
     return false;
   }
   const bool is_beyond = segment.seq > cold_.first_byte + static_cast<int64_t>(cold_.handoff_at);
-  trouble_->start_is_in_doubt =
-      is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link || gate_->is_away;
+  trouble_->start_is_in_doubt = is_beyond || segment.payload.empty() || packet_is_lost_ ||
+                                !gate_->has_link() || gate_->is_away();
   return is_beyond;
 }
 

@@ -46,8 +46,8 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   // If none of its data was silenced, the decoy has nothing to send again, and may not be reset.
   // Nor may it, if its retries vanish at a tap that has lost power.
   const bool decoy_is_gone = decoy_retries_ &&
-                             !context_.is_silent(context_.port.find(gate_), now) &&
-                             !context_.awaits_a_tap_for(flow_.key.client.address, now);
+                             !context_.group.is_silent(context_.port.find(gate_), now) &&
+                             context_.group.may_claim(flow_.key.client.address, now);
   release_ = {.flow = flow_,
               .epoch = epoch_,
               .remains = decoy_is_gone ? of_client : backplane::Release::Remains::kSocket,
@@ -58,15 +58,9 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
 }
 
 void Notices::disown(Instant now) {
-  for (const config::Tap& listed : context_.settings->fleet().taps) {
-    if (concerns(listed)) {
-      context_.port.send(*context_.port.find(listed.id), backplane::Disowned{flow_}, now);
-    }
+  for (Tap* tap : needed_taps()) {
+    context_.port.send(*tap, backplane::Disowned{flow_}, now);
   }
-}
-
-bool Notices::concerns(const config::Tap& tap) const {
-  return tap.id == gate_ || context_.counts_on(tap, flow_.key.client.address);
 }
 
 void Notices::announce(Kind notice, Instant now) {
@@ -75,11 +69,9 @@ void Notices::announce(Kind notice, Instant now) {
   retries_ = 0;
   retry_at_ = kNever;
   renew_at_ = notice == Kind::kOwn ? now + backplane::kOwnRenewal : kNever;
-  for (const config::Tap& listed : context_.settings->fleet().taps) {
-    if (concerns(listed)) {
-      waiting_.push_back(listed.id);
-      send_notice(*context_.port.find(listed.id), now);
-    }
+  for (Tap* tap : needed_taps()) {
+    waiting_.push_back(tap->id);
+    send_notice(*tap, now);
   }
 }
 
@@ -97,7 +89,7 @@ bool Notices::acknowledge(Kind notice, uint16_t tap) {
 }
 
 void Notices::remind(const Tap& tap, Instant now) {
-  if (!concerns(*std::ranges::find(context_.settings->fleet().taps, tap.id, &config::Tap::id))) {
+  if (std::ranges::count(needed_taps(), &tap) == 0) {
     return;
   }
   retries_ = 0;
@@ -143,7 +135,7 @@ void Notices::handle_timer(Instant now) {
 // Only a silence that the shard sees at a tick ends with remind(), so a new one is looked at again.
 bool Notices::leaves_alone(const Tap& tap, Instant now) {
   constexpr Duration kSeen = 2 * backplane::kPingInterval;
-  const bool is_silent = context_.is_silent(&tap, now);
+  const bool is_silent = context_.group.is_silent(&tap, now);
   if (is_silent && tap.pings.live_until() > now - kSeen) {
     retry_at_ = std::min(retry_at_, now + kSeen);
   }
@@ -160,8 +152,9 @@ bool Notices::is_known_to_all() const {
 }
 
 bool Notices::settled(Instant now) const {
-  return std::ranges::all_of(
-      waiting_, [&](uint16_t tap) { return context_.is_silent(context_.port.find(tap), now); });
+  return std::ranges::all_of(waiting_, [&](uint16_t tap) {
+    return context_.group.is_silent(context_.port.find(tap), now);
+  });
 }
 
 bool Notices::outlives_an_entry(Instant now) const {
@@ -177,9 +170,7 @@ bool Notices::owed() const {
 
 bool Notices::lacks_second_tap() const {
   return epoch_ != 0 && !has_second_tap_ &&
-         std::ranges::any_of(context_.settings->fleet().taps, [&](const config::Tap& tap) {
-           return tap.id != gate_ && concerns(tap);
-         });
+         std::ranges::any_of(needed_taps(), [&](const Tap* tap) { return tap->id != gate_; });
 }
 
 void Notices::send_notice(Tap& tap, Instant now) {
@@ -206,8 +197,8 @@ void Notices::send_notice(Tap& tap, Instant now) {
     release_.age = age(now);
     // A silent tap may still hear. It cannot ask again, and would keep its entry.
     constexpr int kForSilentTap = 3;
-    for (int left = retries_ == 0 && context_.is_silent(&tap, now) ? kForSilentTap : 1; left > 0;
-         --left) {
+    for (int left = retries_ == 0 && context_.group.is_silent(&tap, now) ? kForSilentTap : 1;
+         left > 0; --left) {
       send_with_timestamp(release_);
     }
   }

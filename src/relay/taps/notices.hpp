@@ -71,7 +71,9 @@ class Notices {
   [[nodiscard]] bool lacks_second_tap() const;
 
  private:
-  [[nodiscard]] bool concerns(const config::Tap& tap) const;
+  [[nodiscard]] auto needed_taps() const {
+    return context_.group.needed_for(flow_.key.client.address, gate_);
+  }
   bool leaves_alone(const Tap& tap, Instant now);
   void announce(backplane::Kind notice, Instant now);
   void send_notice(Tap& tap, Instant now);

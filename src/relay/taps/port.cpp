@@ -28,65 +28,25 @@ void seek(Tap& tap, Instant now) {
 
 }  // namespace
 
-std::vector<Port::Listed> Port::Listed::of(std::span<const config::Tap> taps) {
-  const std::map<std::string, size_t> regions = config::regions(taps);
-  std::vector<Listed> listed;
-  for (const config::Tap& tap : taps) {
-    listed.push_back(
-        {tap.id, {tap.address, tap.port}, config::roster_part(tap), regions.at(tap.name)});
-  }
-  return listed;
-}
-
-void Port::set_taps(std::span<const Listed> taps, size_t shards) {
+void Port::set_taps(std::vector<RouteGroup::Member> taps, size_t shards) {
   turn_ = turn_interval(taps.size(), shards);
-  const bool is_running = !taps_.empty();
-  by_id_.clear();
-  std::erase_if(taps_, [&](const auto& known) {
-    return std::ranges::find(taps, known.first, &Listed::id) == taps.end();
-  });
+  group_.set_members(std::move(taps));
   std::map<uint16_t, Tenure::Place> places;
-  for (const Listed& listed : taps) {
-    places[listed.id] = {listed.roster_part, listed.region};
-    Tap& tap = taps_[listed.id];
-    by_id_.resize(std::max<size_t>(by_id_.size(), listed.id + 1));
-    by_id_[listed.id] = &tap;
-    tap.was_added |= is_running && tap.id == 0;
+  for (const RouteGroup::Member& member : group_.members()) {
+    Tap& tap = *member.tap;
+    places[tap.id] = {member.roster_part, member.region};
+    tap.key = key_of_(tap.id);
+    tap.listed_endpoint = {member.listed.address, member.listed.port};
     // Another address may be another machine, and the old one's word then counts for nothing.
-    if (tap.channel.boot == 0 || tap.answered_at.address != listed.endpoint.address) {
-      tap.endpoint = tap.answered_at = listed.endpoint;
+    if (tap.channel.boot == 0 || tap.answered_at.address != member.listed.address) {
+      tap.endpoint = tap.answered_at = tap.listed_endpoint;
     }
-    tap.id = listed.id;
-    tap.key = key_of_(listed.id);
-    tap.listed_endpoint = listed.endpoint;
-    tap.region = listed.region;
-    tap.roster_part = listed.roster_part;
   }
   tenure_.set_taps(places);
-  review_roster();
-}
-
-// What a tap was told under another roster may lack flows.
-void Port::review_roster() {
-  uint32_t roster = 0;
-  std::map<size_t, uint32_t> by_region;
-  for (const auto& [id, tap] : taps_) {
-    const uint32_t part = tap.is_new() ? 0 : tap.roster_part;
-    roster += part;
-    by_region[tap.region] += part;
-  }
-  for (auto& [id, tap] : taps_) {
-    tap.roster = by_region[tap.region];
-  }
-  if (std::exchange(roster_, roster) != roster) {
-    for (auto& [id, tap] : taps_) {
-      tap.caught_up = 0;
-    }
-  }
 }
 
 void Port::overlook_losses() {
-  for (auto& [id, tap] : taps_) {
+  for (auto& [id, tap] : group_.taps()) {
     tap.losses.limit_to(Tap::kLeastLoss * 2 / 3);
   }
 }
@@ -96,7 +56,7 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   accepting_ = accepting;
   // Silent taps share one more ping, so that the return of one is noticed at once.
   Tap* neglected = nullptr;
-  for (auto& [id, tap] : taps_) {
+  for (auto& [id, tap] : group_.taps()) {
     const bool is_gate = claims_[id] > 0;
     if (tap.is_live(now)) {
       try_link(tap, is_gate, now);
@@ -127,7 +87,7 @@ void Port::try_link(Tap& tap, bool is_gate, Instant now) {
   if (tap.packets.seems_full()) {
     tap.long_datagrams.excuse();
   }
-  const bool tries_length = tap.long_datagrams.begins(taps_.size(), now);
+  const bool tries_length = tap.long_datagrams.begins(group_.taps().size(), now);
   if (is_gate || tries_length) {
     sound(tap, now);
   }
@@ -151,7 +111,7 @@ void Port::sound_full_link(Instant now) {
   }
   next_sounding_ = now + kInterval;
   Tap* next = nullptr;
-  for (auto& [id, tap] : taps_) {
+  for (auto& [id, tap] : group_.taps()) {
     if (tap.packets.seems_full() && tap.is_live(now) &&
         (next == nullptr || tap.packets.sounded() < next->packets.sounded())) {
       next = &tap;
@@ -166,7 +126,7 @@ Duration Port::queue(Instant now) {
   const bool is_idle = std::ranges::all_of(claims_, [](const auto& at) { return at.second == 0; });
   Duration sum{};
   int64_t weights = 0;
-  for (const auto& [id, tap] : taps_) {
+  for (const auto& [id, tap] : group_.taps()) {
     if (tap.is_live(now)) {
       const auto weight = static_cast<int64_t>(is_idle ? 1 : claims_[id]);
       sum += weight * (is_idle ? tap.packets.glimpse() : tap.packets.queue());
@@ -179,10 +139,10 @@ Duration Port::queue(Instant now) {
 void Port::ping(Tap& tap, Instant now, Instant due) {
   // A shard that refuses a tap's flows would otherwise look the idlest to it.
   backplane::Load load = backplane::Load::unpack(load_);
-  load.step = tap.is_refused ? backplane::Load::kSteps : load.step;
+  load.step = tap.is_refused() ? backplane::Load::kSteps : load.step;
   Ping ping{.boot = self_.boot,
             .floor = tap.channel.floor(),
-            .caught_up = tap.caught_up,
+            .caught_up = tap.caught_up(),
             .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
             .load = load.pack(),
             .accepting = static_cast<uint8_t>(accepting_),
@@ -192,7 +152,7 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
             .last_shard = last_shard_,
             .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now),
             .relays = relays_};
-  ping.set_roster(tap.roster);
+  ping.set_roster(tap.roster());
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
   const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);
@@ -313,23 +273,15 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (restarted) {
     tap.room = tap.room_before = 0;
   }
-  if (restarted && old_boot != 0 && taps_.size() > 1) {
+  if (restarted && old_boot != 0 && group_.taps().size() > 1) {
     unchecked_[tap.id] = now;
   }
   const Instant answered = message.header.time;
   read_clock(tap, {answered - pong->echo, now - answered}, restarted, now);
   tap.losses.note_pong(pong->echo);
-  tap.generation = pong->generation;
-  if (pong->link_is_down != 0) {
-    tap.unlinked_from = tap.has_link ? now : tap.unlinked_from;
-    tap.unlinked_until = now;
-  }
-  tap.has_link = pong->link_is_down == 0;
+  group_.note_pong(tap, *pong, now);
   if (pong->echo >= tap.switched) {
     tap.answered_at = tap.endpoint;
-  }
-  if (old_boot == 0) {
-    review_roster();
   }
   tenure_.note_pong(tap.id, *pong);
   tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);

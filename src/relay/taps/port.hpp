@@ -5,24 +5,15 @@
 #include <span>
 
 #include "config/route_groups.hpp"
-#include "relay/taps/tap.hpp"
+#include "relay/taps/route_group.hpp"
 #include "relay/taps/tenure.hpp"
 #include "wire/backplane/sink.hpp"
 
 namespace refract::relay {
 
-// A relay shard's end of the backplane: it seals and opens datagrams, and keeps track of the taps.
+// A relay shard's end of the backplane: it seals and opens datagrams, and pings the taps.
 class Port {
  public:
-  struct Listed {
-    uint16_t id = 0;
-    Endpoint endpoint;
-    uint32_t roster_part = 0;
-    size_t region = 0;
-
-    static std::vector<Listed> of(std::span<const config::Tap> taps);
-  };
-
   // Asked for each tap whenever the taps are set.
   using KeyOf = std::function<backplane::PairKey(uint16_t tap)>;
 
@@ -30,12 +21,10 @@ class Port {
   Port(const backplane::Identity& self, KeyOf key_of, backplane::Sink& sink, unsigned shards = 1)
       : self_(self), key_of_(std::move(key_of)), sink_(sink), last_shard_(shards - 1) {}
 
-  // Taps that stay keep their state and their place in memory. `shards` counts the whole fleet's.
-  void set_taps(std::span<const Listed> taps, size_t shards = 1);
-  [[nodiscard]] std::map<uint16_t, Tap>& taps() { return taps_; }
-  [[nodiscard]] Tap* find(uint16_t id) { return id < by_id_.size() ? by_id_[id] : nullptr; }
-  // Over all regions.
-  [[nodiscard]] uint32_t roster() const { return roster_; }
+  // `shards` counts the whole fleet's.
+  void set_taps(std::vector<RouteGroup::Member> taps, size_t shards = 1);
+  [[nodiscard]] RouteGroup& group() { return group_; }
+  [[nodiscard]] Tap* find(uint16_t id) { return group_.find(id); }
 
   // For how long our clock has stood still in all, as that of a paused virtual machine does.
   [[nodiscard]] Duration time_lost() const { return time_lost_; }
@@ -88,7 +77,6 @@ class Port {
 
  private:
   void send_padded(Tap& tap, backplane::Kind kind, ByteView body, size_t size, Instant now);
-  void review_roster();
   void sound(Tap& tap, Instant now);
   void sound_full_link(Instant now);
   void try_link(Tap& tap, bool is_gate, Instant now);
@@ -101,13 +89,10 @@ class Port {
   KeyOf key_of_;
   backplane::Sink& sink_;
   uint8_t last_shard_;
-  std::map<uint16_t, Tap> taps_;
-  // Every packet looks its tap up.
-  std::vector<Tap*> by_id_;
+  RouteGroup group_;
   std::map<uint16_t, size_t> claims_;
   Instant next_sounding_;
   Duration turn_ = backplane::kPingInterval;
-  uint32_t roster_ = 0;
   uint16_t relays_ = 0;
   Tenure tenure_;
   Duration time_lost_{};

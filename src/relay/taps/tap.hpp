@@ -2,6 +2,7 @@
 
 #include "relay/taps/length_trial.hpp"
 #include "relay/taps/loss_meter.hpp"
+#include "relay/taps/membership.hpp"
 #include "relay/taps/ping_schedule.hpp"
 #include "relay/taps/queue_meter.hpp"
 #include "relay/taps/tap_clock.hpp"
@@ -15,13 +16,11 @@ enum class Standing : uint8_t {
   kNarrow,  // Only short datagrams pass.
   kLate,    // Too slow for a watch.
   kSilent,
-  // Added, and yet to answer. It will not be ready before it has caught up, so no flow waits for
-  // it.
-  kNew,
+  kNew,  // Membership::is_new
 };
 
-// What a shard knows of one tap.
-struct Tap {
+// A shard's connection to one tap, which Port keeps. What follows from it is RouteGroup's to say.
+struct Tap : Membership {
   // Four pings in the last few hundred.
   static constexpr double kLeastLoss = 0.006;
 
@@ -43,25 +42,6 @@ struct Tap {
   Duration clock_ahead{};
   // Port::time_lost() as of that reading.
   Duration time_lost{};
-  uint32_t generation = 0;
-  uint32_t roster_part = 0;
-  size_t region = 0;
-  // Ours, for its region.
-  uint32_t roster = 0;
-  // It was listed while we ran.
-  bool was_added = false;
-  // Some of its clients can cross a tap that no watch reaches in time. The shard sets it.
-  bool is_refused = false;
-  // By its last pong.
-  bool has_link = true;
-  // The first and the last pong of the latest run that said otherwise. A tap that was away may have
-  // had no link until it was back.
-  Instant unlinked_from = Instant::min();
-  Instant unlinked_until = Instant::min();
-  // It has been silent or without its link for kGateSilence. The shard sets it.
-  bool is_away = false;
-  // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
-  uint64_t caught_up = 0;
   // No ping may overtake one that is held, whose pong would then look stale.
   Instant ping_leaves = backplane::kAtOnce;
   // The longest datagram that reached the tap in the round of Measures that began at `tried`, and
@@ -71,9 +51,7 @@ struct Tap {
   Instant tried = Instant::min();
   backplane::PairKey key;
 
-  [[nodiscard]] uint64_t mark() const { return channel.boot + generation; }
   [[nodiscard]] Standing standing(Instant now) const;
-  [[nodiscard]] bool is_new() const { return was_added && channel.boot == 0; }
   [[nodiscard]] bool is_live(Instant now) const { return standing(now) < Standing::kSilent; }
   // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
   [[nodiscard]] bool is_lossy() const;
