@@ -5,7 +5,7 @@
 namespace refract::tap {
 
 // Pings the other taps, counts who is heard, and decides when a tap that started empty, or has been
-// given other clients, knows every live flow (rule D).
+// given other clients, knows every live flow (rule E).
 class RollCall {
  public:
   struct Counts {

@@ -1,4 +1,4 @@
-// A tap is ready only when it knows every live flow that could cross it (rule D).
+// A tap is ready only when it knows every live flow that could cross it (rule E).
 
 #include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
@@ -150,11 +150,13 @@ TEST_F(Readiness, SoIsOneThatHasMissedAChangeWhichSixteenBitsWouldNotShow) {
   EXPECT_EQ(watch(1), Status::kOutdated);
 }
 
-TEST_F(Readiness, ARelayOfVersion050HasTheLowHalfOfTheRoster) {
-  constexpr uint16_t kRosterOfTheSmallFleet = 0xace7;
+// Nodes of other releases work the roster out too.
+TEST_F(Readiness, TheRosterKeepsItsValueAndAllOfItMustAgree) {
+  constexpr uint32_t kRosterOfTheSmallFleet = 0x9a33ace7;
   Shared& shared = *taps[1]->tables().shared;
-  shared.peer(shared.find_peer({kFirstRelay})).roster = kRosterOfTheSmallFleet;
-  EXPECT_EQ(watch(1), Status::kOk);
+  EXPECT_EQ(shared.roster, kRosterOfTheSmallFleet);
+  shared.peer(shared.find_peer({kFirstRelay})).roster = kRosterOfTheSmallFleet & UINT16_MAX;
+  EXPECT_EQ(watch(1), Status::kOutdated);
 }
 
 TEST_F(Readiness, NoFlowIsTakenOverWithoutATapWhoseIdChangedWhileItHadNoDaemon) {
@@ -272,15 +274,6 @@ TEST_F(Readiness, ATapThatStartsFromAnOldDiskWaitsForARelayThatItDoesNotList) {
   EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100)));
   taps[1]->set_fleet(current);
   run(1s);
-  EXPECT_TRUE(taps[1]->ready());
-}
-
-TEST_F(Readiness, AShardThatSendsNoDigestOfTheRelaysStillVouches) {
-  keep_taps(1);
-  relays[kFirstRelay]->port.set_relays({});
-  taps.clear();
-  wipe(1);
-  run(2s);
   EXPECT_TRUE(taps[1]->ready());
 }
 

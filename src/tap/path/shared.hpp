@@ -92,11 +92,7 @@ struct alignas(64) Peer {
   }
   // Live and not stalled, so fit for new work.
   [[nodiscard]] bool is_prompt(Instant now) const { return is_live(now) && now - heard < patience; }
-  // A node of 0.5.0 sends only the low half.
-  [[nodiscard]] bool has_roster(uint32_t ours) const {
-    const uint32_t theirs = raw::peek(roster);
-    return theirs == ours || theirs == (ours & UINT16_MAX);
-  }
+  [[nodiscard]] bool has_roster(uint32_t ours) const { return raw::peek(roster) == ours; }
   [[nodiscard]] Endpoint endpoint() const {
     return {IpAddress::from_bytes(backplane::bytes_of(address)), port};
   }
