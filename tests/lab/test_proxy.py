@@ -194,8 +194,10 @@ def test_a_request_is_sent_though_its_program_wants_no_answer(lab, server) -> No
         faults.inject(lab, "resume", "relay0")
         with suppress(ConnectionError, TimeoutError), server.accept()[0] as site:
             site.settimeout(60)
-            if site.recv(999).endswith(b"hello"):
-                return
+            got = b""
+            while more := site.recv(999):
+                if (got := got + more).endswith(b"hello"):
+                    return
     pytest.fail("no request arrived")
 
 
