@@ -153,6 +153,12 @@ def main() -> int:
     arguments.add_argument("--only", nargs="+", choices=list(PARTS), default=list(PARTS))
     arguments.add_argument("--seconds", type=int, default=8, help="of each throughput run")
     arguments.add_argument("--taps", type=int, nargs="+", default=[2, 24], help="for pages")
+    arguments.add_argument("--tap-queues", type=int, default=1, help="of each port, for pages")
+    arguments.add_argument("--relays", type=int, default=1, help="for pages")
+    arguments.add_argument("--shards-each", type=int, default=1, help="of those relays")
+    arguments.add_argument("--persona", choices=("libcurl", "chromium"), default="libcurl")
+    arguments.add_argument("--surveyed", action="store_true",
+                           help="pages by the surveyed sites, as Chromium")
     arguments.add_argument("--first-rate", type=float, default=15, help="a light load of pages")
     arguments.add_argument("--rates", type=float, nargs="+", help="to try, in place of the search")
     arguments.add_argument("--slow", action="store_true",

@@ -1,16 +1,17 @@
-"""The most pages that one shard carries within the limits, and what it does with more."""
+"""The most pages that shards carry within the limits, and what they do with more."""
 
 import math
 import sys
 from argparse import Namespace
 from dataclasses import dataclass
 from operator import attrgetter
-from typing import Callable
+from typing import Callable, ContextManager
 
 from bench import relay_pages
 from bench.crowds import PATIENCE_SECONDS
 from bench.relay_pages import PagesRig, Step
 from bench.report import Figure
+from lab.plan import Options
 
 # Against direct loads, and wire bytes for each useful one.
 MEDIAN, P99, WIRE = 2, 3, 2
@@ -21,6 +22,13 @@ OVERLOADS = (1.5, 3)
 
 # What a full shard did, by the number of taps.
 _full_steps: dict[int, Step] = {}
+
+
+def _running(args: Namespace, taps: int) -> ContextManager[PagesRig]:
+    return relay_pages.running(
+        Options(seed=args.seed, taps=taps, relays=args.relays, shards=args.shards_each,
+                slow_relays=args.slow, surveyed=args.surveyed, persona=args.persona),
+        args.tap_queues)
 
 
 def _step(rig: PagesRig, rate: float, **options: float) -> Step:
@@ -42,6 +50,7 @@ class Search:
     """
 
     steps: list[Step]
+    shards: int = 1
 
     def _copes(self, step: Step) -> bool:
         light = self.steps[0]
@@ -66,7 +75,7 @@ class Search:
                        default=math.inf)
         if too_much <= CLOSE_ENOUGH * best.offered:
             return None
-        room = (1 - FIXED_COST) / max(best.shard_cores - FIXED_COST, 0.01)
+        room = (1 - FIXED_COST) / max(best.shard_cores / self.shards - FIXED_COST, 0.01)
         return min(best.offered * min(2.5, max(1.1, room)), math.sqrt(best.offered * too_much))
 
     def next_rate(self) -> float | None:
@@ -78,7 +87,8 @@ class Search:
 
 def _search(rig: PagesRig, args: Namespace, taps: int) -> Search:
     rig.is_profiled = args.profile
-    search = Search([_step(rig, rate) for rate in args.rates or [args.first_rate]])
+    search = Search([_step(rig, rate) for rate in args.rates or [args.first_rate]],
+                    args.relays * args.shards_each)
     while not args.rates and (rate := search.next_rate()):
         search.steps.append(_step(rig, rate))
     _full_steps[taps] = search.full
@@ -90,7 +100,7 @@ def _figures(name: str, search: Search) -> list[Figure]:
     within = search.within_limits
     best = within or search.full
     return [Figure(f"{name}, within the limits", within.carried if within else 0, "/s",
-                   at_least=120),
+                   at_least=120 * search.shards),
             Figure(f"{name}, on a full shard", search.full.carried, "/s"),
             Figure(f"{name}: mean size", best.page_megabytes, "MB"),
             Figure(f"{name}: failed", best.failed, at_most=0),
@@ -100,14 +110,17 @@ def _figures(name: str, search: Search) -> list[Figure]:
             Figure(f"{name}: handoffs", best.handoffs_per_page, "a page"),
             Figure(f"{name}: the shard", 1e3 * best.shard_cores / best.carried, "ms a page"),
             Figure(f"{name}: the taps", 1e3 * best.tap_cores / best.carried, "ms a page"),
-            Figure(f"{name}: the rest of the lab", best.decoy_cores + best.other_cores, "cores")]
+            Figure(f"{name}: the decoys", 1e3 * best.decoy_cores / best.carried, "ms a page"),
+            *(Figure(f"{name}: {part}", ms, "ms a page") for part, ms in best.rig_ms.items()),
+            Figure(f"{name}: the rest of the lab", best.decoy_cores + best.other_cores, "cores"),
+            Figure(f"{name}: withheld by the host", best.stolen_cores, "cores")]
 
 
 def pages(args: Namespace) -> list[Figure]:
     figures = []
     for taps in args.taps:
         name = f"page loads, {taps} taps"
-        with relay_pages.running(args.seed, taps, args.slow) as rig:
+        with _running(args, taps) as rig:
             search = _search(rig, args, taps)
             figures += _figures(name, search)
             if not args.rates and taps == args.taps[0]:
@@ -121,7 +134,7 @@ def pages(args: Namespace) -> list[Figure]:
 def overload(args: Namespace) -> list[Figure]:
     """First newcomers ask for too much, and then the users who have tunnels do."""
     taps = args.taps[0]
-    with relay_pages.running(args.seed, taps, args.slow) as rig:
+    with _running(args, taps) as rig:
         full = _full_steps.get(taps) or _search(rig, args, taps).full
         surge = _step(rig, full.offered, newcomers=2 * full.offered, patience=PATIENCE_SECONDS)
         steps = {"1x capacity": full,

@@ -28,6 +28,11 @@ def cpu_seconds(pids: Iterable[int]) -> float:
                for pid in pids for path in Path(f"/proc/{pid}").glob("task/*/schedstat"))
 
 
+def stolen_seconds() -> float:
+    """For which a virtual machine's cores have waited for its host."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 @dataclass(frozen=True)
 class Cores:
     """Those of the program under test, and those of everything else."""
@@ -119,10 +124,17 @@ def deepen(lab: Lab, host: Host | str, interface: str) -> None:
     shell(lab, host, f"tc qdisc add dev {interface} root pfifo limit 4096")
 
 
+def set_queues(lab: Lab, host: Host, interface: str, peer: str, port: str, count: int) -> None:
+    """At both ends of a wire, since a veth hands each queue's frames to its peer's same queue."""
+    for end, name in ((host.name, interface), (peer, port)):
+        shell(lab, end, f"ethtool -L {name} rx {count} tx {count}")
+
+
 def set_relay_apart(lab: Lab, relay: Host, cores: Cores) -> None:
     """Its ports are received on its own cores, and the link simulators' ends on the others."""
     for interface, fabric, every_us in ((UPLINK, INTERNET, LAZY),
                                         (BACKPLANE_INTERFACE, BACKPLANE, PROMPT)):
+        set_queues(lab, relay, interface, fabric, relay.name, len(cores.measured))
         poll_on_cores(lab, relay, interface, every_us, cores.measured, fabric, relay.name)
         poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others)
         deepen(lab, relay, interface)
@@ -135,9 +147,10 @@ def tap_ports(tap: Host) -> list[tuple[str, str, str]]:
             (TAP_EAST, INTERNET, east_port(tap.name))]
 
 
-def set_tap_apart(lab: Lab, tap: Host, cores: Cores) -> None:
+def set_tap_apart(lab: Lab, tap: Host, cores: Cores, queues: int) -> None:
     """Likewise, but a port is polled only while frames keep coming, as there may be many taps."""
     for interface, fabric, port in tap_ports(tap):
+        set_queues(lab, tap, interface, fabric, port, queues)
         poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
         poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
         deepen(lab, fabric, port)

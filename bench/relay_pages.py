@@ -1,12 +1,12 @@
-"""A lab in which a crowd can fill one shard with pages, and one step of load in it."""
+"""A lab in which a crowd can fill relays' shards with pages, and one step of load in it."""
 
 import math
 import random
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate, chain, pairwise, repeat
 from typing import Iterable, Iterator
 
@@ -14,10 +14,12 @@ from bench import crowds
 from bench.affinity import confined_to
 from bench.busy_time import busy_seconds
 from bench.crowds import Crowd
-from bench.relay_cores import Cores, pin, set_relay_apart, set_tap_apart
+from bench.relay_cores import (Cores, cpu_seconds, pin, set_relay_apart, set_tap_apart,
+                               stolen_seconds)
 from bench.relay_profile import Profile
 from bench.users import quantile
 from lab import fleet, lifecycle, links, network, profiles, station, wiring
+from lab.errors import LabError
 from lab.plan import Options
 from lab.routes import Conditions
 from lab.runtime import Lab, in_parallel, lab_name
@@ -36,6 +38,7 @@ _LONGEST_REST = 8
 _DIRECT_PER_CORE = 6
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
+_RIG = ("the crowd", "the links", "the origin")
 _LATE = 'link_lateness_seconds_bucket{le="'
 _LINK_FLAGS = crowds.LINK_FLAGS | {INTERNET: [*crowds.LINK_FLAGS[INTERNET], "--spread-relays"]}
 
@@ -62,6 +65,8 @@ class Step:
     tap_cores: float
     decoy_cores: float
     other_cores: float
+    rig_ms: dict[str, float]  # what a page costs each of the rig's own programs
+    stolen_cores: float
     frames_missed: dict[str, int]
     links_late_p99_ms: float
 
@@ -83,7 +88,8 @@ class Step:
                 f"{self.handoffs_per_page:.1f} handoffs a page, {self.plain_percent:.1f}% plain, "
                 f"gate p99 {self.gate_p99_ms:g} ms; cores: shard {self.shard_cores:.2f}, "
                 f"taps {self.tap_cores:.2f}, decoys {self.decoy_cores:.2f}, "
-                f"others {self.other_cores:.1f}; frames missed {self.frames_missed}, "
+                f"others {self.other_cores:.1f}, stolen {self.stolen_cores:.1f}; "
+                f"frames missed {self.frames_missed}, "
                 f"links up to {self.links_late_p99_ms:g} ms late at p99")
 
 
@@ -112,14 +118,22 @@ class PagesRig:
         self._direct: dict[int, float] = {}
 
     def _totals(self) -> Counter[str]:
-        totals: dict[str, float] = station.metrics(self.lab, self.lab.plan.relays[0])
+        lab, plan = self.lab, self.lab.plan
+        totals: dict[str, float] = defaultdict(float)
+        for relay in plan.relays:
+            for name, value in station.metrics(lab, relay).items():
+                totals[name] += value
+        for part, hosts in zip(_RIG, ([plan.abroad.name], [INTERNET, BACKPLANE],
+                                      [plan.origin.name])):
+            totals[part] = cpu_seconds(pid for host in hosts for pid in lab.jobs(host).values()
+                                       if pid)
         late = links.ask(self.lab, INTERNET)["lateness"]
         totals |= {f"{_LATE}{2**bucket / 1e6}\"}}": count
                    for bucket, count in enumerate(accumulate(late))}
         totals |= {"time": time.time(), "shard": busy_seconds(self._cores.measured),
                    "taps": busy_seconds(self._tap_cores),
                    "decoys": busy_seconds(self._decoy_cores),
-                   "others": busy_seconds(self._cores.others)}
+                   "others": busy_seconds(self._cores.others), "stolen": stolen_seconds()}
         return Counter(totals)
 
     def _missed(self) -> Counter[str]:
@@ -250,8 +264,9 @@ class PagesRig:
             done["refract_relay_cover_bytes_total"] * 8e-9 / seconds,
             won / max(1, len(ended)), 100 - 100 * won / max(1, sum(outcomes.values())),
             _p99_ms(done, _CLAIMS), done["shard"] / seconds, done["taps"] / seconds,
-            done["decoys"] / seconds, done["others"] / seconds, dict(missed),
-            _p99_ms(done, _LATE))
+            done["decoys"] / seconds, done["others"] / seconds,
+            {part: 1e3 * done[part] / max(1, len(ended)) for part in _RIG},
+            done["stolen"] / seconds, dict(missed), _p99_ms(done, _LATE))
 
 
 def _share_out(cores: list[int], taps: int) -> list[list[int]]:
@@ -265,12 +280,19 @@ def _share_out(cores: list[int], taps: int) -> list[list[int]]:
 
 
 @contextmanager
-def running(seed: int, taps: int, slow: bool = False) -> Iterator[PagesRig]:
-    """On split routes with offloads off. The shard, taps and decoys have cores of their own."""
+def running(wanted: Options, tap_queues: int = 1) -> Iterator[PagesRig]:
+    """With offloads off, and on split routes unless there is only one tap.
+
+    Each shard has a core of its own, and the taps and the decoys have some.
+    """
+    taps, shards = wanted.taps, wanted.shards
     # Traffic analysis is not judged here, so a small sample of visits will do.
-    options = Options(taps=taps, groups=max(1, taps // 3), relays=1, clients=1, routes="split",
-                      seed=seed, visits=120, tap_flows=600_000 // taps, slow_relays=slow)
-    name, split = f"{lab_name()}-relay", Cores.split(1)
+    options = replace(wanted, groups=max(1, taps // 3), clients=1, tap_flows=600_000 // taps,
+                      routes="split" if taps > 1 else "symmetric",
+                      visits=0 if wanted.surveyed else 120)
+    name, split = f"{lab_name()}-relay", Cores.split(wanted.relays * shards)
+    if len(split.measured) < wanted.relays * shards:
+        raise LabError(f"{wanted.relays * shards} shards need as many cores")
     decoy_cores, tap_cores, wire_cores, others = _share_out(split.others, taps)
     cores = Cores(split.measured, others)
     learned = profiles.learned(name, options)
@@ -285,12 +307,16 @@ def running(seed: int, taps: int, slow: bool = False) -> Iterator[PagesRig]:
         with confined_to(decoy_cores):
             lifecycle.start_sites(lab)
         crowds.serve(lab, math.ceil(share / 4))
-        set_relay_apart(lab, lab.plan.relays[0], Cores(cores.measured, wire_cores))
+        relays = {relay: cores.measured[index * shards:][:shards]
+                  for index, relay in enumerate(lab.plan.relays)}
+        for relay, its_cores in relays.items():
+            set_relay_apart(lab, relay, Cores(its_cores, wire_cores))
         for tap in lab.plan.taps:
-            set_tap_apart(lab, tap, Cores(tap_cores, wire_cores))
+            set_tap_apart(lab, tap, Cores(tap_cores, wire_cores), tap_queues)
         fleet.create(lab, learned)
         with confined_to(tap_cores):
             in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)
         in_parallel(lambda node: station.wait_ready(lab, node), lab.plan.nodes)
-        pin(lab.pid(lab.plan.relays[0], station.JOB) or 0, cores.measured)
+        for relay, its_cores in relays.items():
+            pin(lab.pid(relay, station.JOB) or 0, its_cores)
         yield PagesRig(lab, cores, tap_cores, decoy_cores)

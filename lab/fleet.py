@@ -6,7 +6,7 @@ import secrets
 import shutil
 from ipaddress import ip_address
 from pathlib import Path
-from typing import Mapping
+from typing import Container, Mapping
 
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, control_of, server_name
 from lab.plan import Host, Plan
@@ -66,7 +66,7 @@ def _persona(lab: Lab) -> str:
     return "libcurl.json"
 
 
-def _text(plan: Plan, persona: str) -> str:
+def _text(plan: Plan, persona: str, listed: Container[str]) -> str:
     origin = plan.origin
     lines = ["version = 1"]
     lines += _table("[station]", keys=[1], persona=persona, roots="ca.pem")
@@ -79,7 +79,7 @@ def _text(plan: Plan, persona: str) -> str:
     for number, relay in enumerate(plan.relays, 1 + len(plan.taps)):
         lines += _node("[[relay]]", relay, number, shards=plan.options.shards)
         lines += plan.options.relay_settings
-    for decoy in plan.sites:
+    for decoy in (site for site in plan.sites if site.name in listed):
         lines += _table("[[decoy]]", name=server_name(decoy), addresses=decoy.addresses,
                         profile=f"{decoy.name}.profile")
     return "\n".join(lines) + "\n"
@@ -92,7 +92,7 @@ def create(lab: Lab, profiles: Mapping[str, Path]) -> None:
     shutil.copy(lab.ca_file, folder / "ca.pem")
     for decoy, profile in profiles.items():
         shutil.copy(profile, folder / f"{decoy}.profile")
-    fleet_file(lab).write_text(_text(lab.plan, _persona(lab)))
+    fleet_file(lab).write_text(_text(lab.plan, _persona(lab), profiles))
     # As in a station of 0.3.0, since the catalogue's profiles are not probed.
     shutil.copy(fleet_file(lab), folder / ".fleet.sent")
     for site in lab.plan.sites:

@@ -12,7 +12,7 @@ from lab import lifecycle, network
 from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import BIN, CACHE, locked
-from lab.traffic.sites import ALL
+from lab.traffic.sites import ALL, LASTING
 
 # Only the waits are shorter than the survey's defaults.
 _WAITS = ["--pause", 0.1, "--seconds", 1]
@@ -53,6 +53,7 @@ def profiles(lab_name: str, options: Options) -> dict[str, Path]:
                      if name not in _listed(folder) and not ALL[name].embedded]:
             _survey(f"{lab_name[:32]}-survey", options, names, folder)
         listed = _listed(folder)
-    if missing := [name for name in options.decoys if name not in listed]:
+    # A lasting site that the survey cannot use is up all the same, and the station goes without it.
+    if missing := [name for name in options.decoys if name not in {*listed, *LASTING}]:
         raise LabError(f"the survey in {folder} has not listed {', '.join(missing)}")
-    return {name: listed[name] for name in options.decoys}
+    return {name: listed[name] for name in options.decoys if name in listed}

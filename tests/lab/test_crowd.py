@@ -13,7 +13,7 @@ from lab.runtime import BIN, lab_name, run
 
 
 def test_a_crowd_loads_its_pages_through_the_station():
-    with relay_pages.running(seed=1, taps=2) as rig:
+    with relay_pages.running(Options(seed=1, taps=2, relays=1)) as rig:
         step = rig.step(1)
     assert step.failed == 0
     assert step.useful_gbit_s > 0 and step.wire > 1
