@@ -10,7 +10,7 @@ from lab import profiles
 from lab.plan import Options
 from lab.runtime import lab_name
 
-THRIFTS = {"forecast": (0.25, 0.45, 0.7, 1.1, 1.7), "level": (0.3, 0.8, 2)}
+THRIFTS = (0.25, 0.45, 0.7, 1.1, 1.7)
 USERS, PAGES = 120, 8
 
 
@@ -44,14 +44,11 @@ def draw(beds: dict[str, Options], plot: Path) -> list[Figure]:
         users = [{**user, "activity": "browse", "amount": PAGES}
                  for user in model.users(options, USERS, learned)]
         direct = _point(users, scheduler="direct")
-        for scheduler in THRIFTS if bed == "mixed" else ["forecast"]:
-            thrifts = THRIFTS[scheduler]
-            points = [_point(users, scheduler=scheduler, thrift=thrift) for thrift in thrifts]
-            axes.plot(*zip(*((wire, wait / direct[1]) for wire, wait in points)), marker="o",
-                      label=bed if scheduler == "forecast" else f"{bed}, {scheduler}")
-            for thrift, point in zip(thrifts, points):
-                axes.annotate(f" {thrift}", (point[0], point[1] / direct[1]), fontsize=8)
-                figures += _figures(f"{bed}, {scheduler} {thrift}", point, direct)
+        points = [_point(users, scheduler="forecast", thrift=thrift) for thrift in THRIFTS]
+        axes.plot(*zip(*((wire, wait / direct[1]) for wire, wait in points)), marker="o", label=bed)
+        for thrift, point in zip(THRIFTS, points):
+            axes.annotate(f" {thrift}", (point[0], point[1] / direct[1]), fontsize=8)
+            figures += _figures(f"{bed}, forecast {thrift}", point, direct)
         figures += _other_browsers(bed, users)
     axes.axvline(2, color="gray", linestyle=":")
     axes.axhline(2, color="gray", linestyle=":")

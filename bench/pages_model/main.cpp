@@ -57,8 +57,7 @@ User::Lines act(User user, const json& task) {
 }
 
 json run(const json& task) {
-  using Kind = client::Scheduler::Kind;
-  client::Scheduler scheduler{task["scheduler"] == "level" ? Kind::kLevel : Kind::kForecast};
+  client::Scheduler scheduler;
   scheduler.thrift = task.value("thrift", scheduler.thrift);
   if (task.contains("most_busy")) {
     scheduler.most_busy = task["most_busy"].get<float>();

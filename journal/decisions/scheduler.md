@@ -23,7 +23,7 @@ marked *model* come from there; docs/client.md has the lab's. On the same 96 pag
 
 `level` tops up the coming second's room. `forecast` plays every open visit forward, queues the expected demand against it, and
 prices one more visit in seconds saved per megabyte. It wins on both axes because it sees the later scenes of visits that are
-already paid for. `level` stays as an option, so that the frontier can be measured again.
+already paid for. `level` stayed as an option until [it was deleted](needs.md).
 
 ## Wire bytes in browsing
 

@@ -238,7 +238,7 @@ void Client::plan(Instant now) {
   if (session && flows_.relay_speaks(now)) {
     errands_.ask(*session, now);
     // Where room is scarce, even the request would cost whole visits.
-    if (shortage_.degree() == Shortage::Degree::kNone) {
+    if (shortage_.degree() == Shortage::Degree::kNone && !planner_.saves_data(*session)) {
       errands_.stock_up(*session, now);
     }
   }
@@ -247,7 +247,8 @@ void Client::plan(Instant now) {
   for (const auto& each : sessions_.untold()) {
     planner_.remind(each, relay_last_heard_, now);
   }
-  if (session && session->saves_data && std::exchange(last_saved_, now) == Instant::min()) {
+  if (session && planner_.saves_data(*session) &&
+      std::exchange(last_saved_, now) == Instant::min()) {
     host_.saves_data();
   }
   for (const auto& each : sessions_.all()) {
@@ -284,7 +285,8 @@ void Client::review_shortage(Instant now) {
   }
   const auto session = sessions_.current();
   // A line that waits to save data lacks no room, nor does a page that waits for its turn.
-  const bool is_held = session && session->saves_data && session->tunnel->streams_aside() == 0;
+  const bool is_held =
+      session && planner_.saves_data(*session) && session->tunnel->streams_aside() == 0;
   shortage_.review(is_held || has_small_seat() ? nullptr : session.get(), decoys_.decoys(), now);
   // In this tunnel a newer bundle would wait behind profiles. In a new one it comes first.
   if (shortage_.is_hopeless() && session && session->errands_answered &&

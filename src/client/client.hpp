@@ -124,7 +124,8 @@ class Client : private Flow::Listener {
   WorkingSet decoys_;
   Flows flows_;
   Streams streams_;
-  Sessions sessions_{streams_, decoys_};
+  Sessions sessions_{streams_, decoys_,
+                     [this](const Session& session) { planner_.handle_doubt(session); }};
   Shortage shortage_;
   DecoyRates rates_;
   Errands errands_;

@@ -136,10 +136,8 @@ void run(Arguments arguments) {
 }  // namespace refract
 
 int main(int argc, char** argv) {
-  using Kind = refract::client::Scheduler::Kind;
   refract::Arguments arguments;
   refract::client::Scheduler& scheduler = arguments.settings.scheduler;
-  std::string kind = "forecast";
 
   CLI::App app("A local proxy that reaches blocked sites through visits to allowed ones.",
                "refract-client");
@@ -204,14 +202,12 @@ int main(int argc, char** argv) {
                  "slows pages; at high risk, try 0.3")
       ->check(CLI::Range(0.01, 10.0))
       ->type_name("SHARE");
-  app.add_option("--scheduler", kind, "How visits are chosen")
-      ->transform(CLI::IsMember({"forecast", "level"}, CLI::ignore_case))
-      ->capture_default_str();
+  // There is one scheduler. Command lines that name one still work.
+  app.add_option("--scheduler")
+      ->check(CLI::IsMember({"forecast", "level"}, CLI::ignore_case))
+      ->group("");
   app.add_option("--flow-log", arguments.settings.flow_log,
                  "Append a JSON line about each connection to a decoy")
       ->type_name("FILE");
-  return refract::io::run_program(app, argc, argv, [&] {
-    scheduler.kind = kind == "level" ? Kind::kLevel : Kind::kForecast;
-    refract::run(arguments);
-  });
+  return refract::io::run_program(app, argc, argv, [&] { refract::run(arguments); });
 }

@@ -97,12 +97,12 @@ void DecoyRates::judge(const Flows& flows, Instant now) {
   }
 }
 
-std::optional<Pick> DecoyRates::take_comparison(const Decoys& playable) {
-  std::optional<Pick> best;
+std::shared_ptr<Decoy> DecoyRates::take_comparison(const Decoys& playable) {
+  std::shared_ptr<Decoy> best;
   for (const auto& decoy : suspect_ ? playable : Decoys()) {
-    const float least = best ? early_room(*best->decoy) : crawling_rate(*decoy);
+    const float least = best ? early_room(*best) : crawling_rate(*decoy);
     if (decoy->id() != suspect_ && decoy->is_counted_on() && early_room(*decoy) > least) {
-      best = {decoy, decoy->deck().most_owed()};
+      best = decoy;
     }
   }
   suspect_.reset();

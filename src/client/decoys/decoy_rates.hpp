@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/flows/flows.hpp"
-#include "client/planning/scheduler.hpp"
 
 namespace refract::client {
 
@@ -16,8 +15,8 @@ class DecoyRates {
  public:
   void carried(SocketId socket, size_t bytes) { periods_[socket].brought += bytes; }
   void review(const Flows& flows, const Decoys& decoys, Instant now);
-  // A visit that would show whether a suspect is throttled, if one is due.
-  std::optional<Pick> take_comparison(const Decoys& playable);
+  // The decoy whose visit would show whether a suspect is throttled, or null if none is due.
+  std::shared_ptr<Decoy> take_comparison(const Decoys& playable);
 
  private:
   struct Period {

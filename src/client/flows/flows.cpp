@@ -1,6 +1,6 @@
 #include "client/flows/flows.hpp"
 
-#include "client/planning/scheduler.hpp"
+#include "client/planning/need.hpp"
 
 namespace refract::client {
 namespace {

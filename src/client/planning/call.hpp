@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "client/planning/scheduler.hpp"
+#include "client/planning/need.hpp"
 
 namespace refract::client {
 
@@ -19,8 +19,12 @@ class CallPlanner {
   // Its datagrams are neither a call nor a new association's first, so the idle budget holds.
   [[nodiscard]] bool can_wait(Instant now) const;
   [[nodiscard]] bool needs_room(Instant now) const;
-  // `supply` is the room in the flows that are under way. The visit is taken to be started.
-  std::optional<Pick> choose(const Forecast& supply, const Decoys& decoys, Instant now);
+  // `supply` is the room in the flows that are under way.
+  [[nodiscard]] std::optional<goal::Call> call_goal(const Forecast& supply, Instant now) const;
+  // Any visit that soon has room each way would help.
+  [[nodiscard]] bool lacks_room(const Forecast& supply, Instant now) const;
+  // A visit has been chosen for one of those two.
+  void note_choice(Instant now) { last_chosen_ = now; }
 
  private:
   // The recent datagrams of one direction.
@@ -46,8 +50,6 @@ class CallPlanner {
   [[nodiscard]] bool in_call(Instant now) const {
     return up_.is_steady(now) || down_.is_steady(now);
   }
-  [[nodiscard]] std::optional<Pick> choose_for_call(const Forecast& supply, const Decoys& decoys,
-                                                    Instant now) const;
 
   Meter up_;
   Meter down_;

@@ -19,19 +19,16 @@ class IdleBudget {
   [[nodiscard]] Duration time_for(float bytes) const {
     return std::chrono::round<Duration>(1h * (bytes / bytes_per_hour_));
   }
+  [[nodiscard]] float bytes_in(Duration time) const { return bytes_per_hour_ * ratio(time, 1h); }
   [[nodiscard]] bool allows(float bytes, Instant now) const {
     return paid_until_ <= now || paid_until_ + time_for(bytes) <= now + most_debt_;
   }
-  void spend(float bytes, Instant now) {
-    paid_until_ =
-        std::min(std::max(paid_until_, now) + time_for(bytes), now + most_debt_ + kOverdraft);
-  }
-  // The same for a listening visit, and returns when the next is due. They wait for no debt, or an
-  // answer would be later than its line was. They slow to half the budget instead.
-  Instant listen(float bytes, float mean_bytes, Instant now) {
-    const bool had_debt = paid_until_ > now;
-    spend(bytes, now);
-    return had_debt ? std::min(now + 2 * time_for(mean_bytes), paid_until_) : paid_until_;
+  void spend(float bytes, Instant now) { paid_until_ = paid_off(bytes, now); }
+  // When the next listening visit is due, if one of `bytes` is about to be paid for. They wait for
+  // no debt, or an answer would be later than its line was. They slow to half the budget instead.
+  [[nodiscard]] Instant next_listener(float bytes, float mean_bytes, Instant now) const {
+    const Instant paid = paid_off(bytes, now);
+    return paid_until_ > now ? std::min(now + 2 * time_for(mean_bytes), paid) : paid;
   }
   void forgive() { paid_until_ = {}; }
 
@@ -40,6 +37,10 @@ class IdleBudget {
   static constexpr float kAim = 0.85F;
   // Visits that a tunnel cannot live without may run up more, but not for ever.
   static constexpr Duration kOverdraft = 3min;
+
+  [[nodiscard]] Instant paid_off(float bytes, Instant now) const {
+    return std::min(std::max(paid_until_, now) + time_for(bytes), now + most_debt_ + kOverdraft);
+  }
 
   float bytes_per_hour_;
   Duration most_debt_;

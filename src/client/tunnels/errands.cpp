@@ -20,8 +20,7 @@ constexpr uint64_t kCalmErrands = 4000;
 bool affords_share(const Session& session, Instant now) {
   constexpr uint64_t kBytesPerShareByte = 20;
   constexpr uint64_t kFreeBytesPerSecond = 16;
-  return !session.saves_data &&
-         session.share_bytes <= session.tunnel->counters().user_bytes / kBytesPerShareByte +
+  return session.share_bytes <= session.tunnel->counters().user_bytes / kBytesPerShareByte +
                                     (now - session.greeted) / 1s * kFreeBytesPerSecond;
 }
 
@@ -125,8 +124,8 @@ void Errands::ask(Session& session, Instant now) {
 }
 
 void Errands::stock_up(Session& session, Instant now) {
-  if (session.tunnel->counters().user_bytes > 0 && !session.saves_data &&
-      !session.seat.is_small() && session.tunnel->awaited(tunnel::kControlStream) < kCalmErrands) {
+  if (session.tunnel->counters().user_bytes > 0 && !session.seat.is_small() &&
+      session.tunnel->awaited(tunnel::kControlStream) < kCalmErrands) {
     decoys_.want_spares(now);
   }
   if (!affords_share(session, now)) {
@@ -183,7 +182,6 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       break;
     case MessageType::kSeat:
       session.seat.hear(tunnel::Seat::parse(message.body), now);
-      session.stagger = session.seat.is_small() ? session.stagger : 0s;
       break;
     case MessageType::kGoAway:
       session.draining = true;

@@ -23,6 +23,10 @@ constexpr Duration kBeforeRelief = 15s;
 // Then neither a heavy visit nor a decoy's rest puts the next try off for longer.
 constexpr Duration kLongestReliefPause = 20s;
 
+bool is_doubtful(const Decoy& decoy, Instant now) {
+  return decoy.rests_until() > now || decoy.only_failed();
+}
+
 }  // namespace
 
 void Seat::hear(tunnel::Seat told, Instant now) {
@@ -67,29 +71,29 @@ bool Seat::owes_relief(Instant now) const {
          now >= relief_.at + std::clamp(bytes * kByte, kLongestPause, kLongestReliefPause);
 }
 
-std::optional<Pick> Seat::relieve(const tunnel::Tunnel& tunnel, const Forecast& supply,
-                                  Decoys decoys, Instant now) {
+Need Seat::relief(const tunnel::Tunnel& tunnel, const Forecast& supply, Decoys decoys,
+                  Instant now) const {
   // A crowded relay's refusals put decoys to rest too, so one of those is tried now and then.
-  const auto is_doubtful = [&](const auto& decoy) {
-    return decoy->rests_until() > now || decoy->only_failed();
-  };
   const bool may_try = now - tried_doubtful_ >= kLongestReliefPause;
-  std::erase_if(
-      decoys, [&](const auto& each) { return is_doubtful(each) && (!may_try || each->is_down()); });
+  std::erase_if(decoys, [&](const auto& each) {
+    return is_doubtful(*each, now) && (!may_try || each->is_down());
+  });
   const float lack = static_cast<float>(tunnel.unsent_with_aside()) - total(supply.up);
-  auto pick = choose_cheapest(decoys, lack, 0, kLongestReliefPause);
+  return {goal::Room{.up = lack, .within = kLongestReliefPause}, std::move(decoys)};
+}
+
+void Seat::note_relief(const std::optional<Pick>& pick, Instant now) {
   relief_ = {pick ? pick->decoy : nullptr, now};
-  tried_doubtful_ = pick && is_doubtful(pick->decoy) ? now : tried_doubtful_;
-  return pick;
+  tried_doubtful_ = pick && is_doubtful(*pick->decoy, now) ? now : tried_doubtful_;
 }
 
-Duration Seat::pause_after(const Card& card) const {
-  const auto bytes = static_cast<int64_t>(card.timeline.wire_bytes());
-  return is_small() ? std::clamp(bytes * kByte, tunnel::Seat::kFlowGap, kLongestPause) : 0s;
+Duration Seat::pause_after(float bytes) const {
+  const Duration earned_in = static_cast<int64_t>(bytes) * kByte;
+  return is_small() ? std::clamp(earned_in, tunnel::Seat::kFlowGap, kLongestPause) : 0s;
 }
 
-std::optional<Pick> Seat::choose(const tunnel::Tunnel& tunnel, const Forecast& supply,
-                                 const Decoys& decoys, Instant now) const {
+goal::Room Seat::short_messages(const tunnel::Tunnel& tunnel, const Forecast& supply,
+                                Instant now) const {
   const auto lack = [](uint64_t backlog, const Series& room) {
     return static_cast<float>(std::min(backlog, kShortMessage)) - total(room, kLineWait);
   };
@@ -97,15 +101,8 @@ std::optional<Pick> Seat::choose(const tunnel::Tunnel& tunnel, const Forecast& s
   const bool is_unheard = told_.size == Size::kSmall && asked_ < now - kLineWait;
   const uint64_t up = is_unheard ? tunnel.unacknowledged(tunnel::kControlStream) : 0;
   const uint64_t down = std::max(tunnel.awaited(tunnel::kControlStream), kTickets) - kTickets;
-  const auto cheapest_of = [&](const Decoys& some) {
-    return choose_cheapest(some, lack(tunnel.unsent() + up, supply.up),
-                           lack(tunnel.awaited_by_streams() + down, supply.down), kLineWait);
-  };
-  // Its flows are too few to spend on decoys that have only ever failed.
-  Decoys likely = decoys;
-  std::erase_if(likely, [](const auto& each) { return each->only_failed(); });
-  const auto pick = cheapest_of(likely);
-  return pick ? pick : cheapest_of(decoys);
+  return {lack(tunnel.unsent() + up, supply.up),
+          lack(tunnel.awaited_by_streams() + down, supply.down), kLineWait};
 }
 
 }  // namespace refract::client

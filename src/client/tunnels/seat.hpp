@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/planning/scheduler.hpp"
+#include "client/planning/need.hpp"
 #include "tunnel/seat.hpp"
 
 namespace refract::client {
@@ -22,17 +22,19 @@ class Seat {
   [[nodiscard]] Duration wait() const { return told_.wait; }
   // That stream has to wait for the turn.
   [[nodiscard]] bool holds(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const;
-  // The cheapest visit with room for the short messages that wait, unless that is coming anyway.
-  [[nodiscard]] std::optional<Pick> choose(const tunnel::Tunnel& tunnel, const Forecast& supply,
-                                           const Decoys& decoys, Instant now) const;
+  // What the short messages that wait lack beyond `supply`.
+  [[nodiscard]] goal::Room short_messages(const tunnel::Tunnel& tunnel, const Forecast& supply,
+                                          Instant now) const;
   // A program hears nothing while its upload waits. So once bytes have waited long, a visit now and
   // then is chosen for them alone, whether or not they are held for the turn.
   [[nodiscard]] bool owes_relief(Instant now) const;
   // `decoys` includes those that rest.
-  std::optional<Pick> relieve(const tunnel::Tunnel& tunnel, const Forecast& supply, Decoys decoys,
-                              Instant now);
-  // Until the next flow may start, after one that plays `card`.
-  [[nodiscard]] Duration pause_after(const Card& card) const;
+  [[nodiscard]] Need relief(const tunnel::Tunnel& tunnel, const Forecast& supply, Decoys decoys,
+                            Instant now) const;
+  // What was chosen for that.
+  void note_relief(const std::optional<Pick>& pick, Instant now);
+  // Until the next flow may start, after one of that many bytes.
+  [[nodiscard]] Duration pause_after(float bytes) const;
 
  private:
   tunnel::Seat told_;

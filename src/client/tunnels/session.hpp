@@ -90,29 +90,16 @@ struct Session {
   bool refused_into_doubt = false;
   // When filler last showed that successors had taken its flows.
   Instant deposed{};
-  // The last flow that was started for it, and how long the next must wait.
+  // The last flow that was started for it.
   Instant last_started{};
-  Duration stagger{};
-  // That decoy has worked. Another tunnel's flows must not take this one's turns at such decoys.
-  bool last_went_to_known_decoy = false;
-  Instant tried_unknown_decoy = Instant::min();
   // The first flow that was started after its last word, if that is later than the word.
   Instant first_asked{};
-  Instant next_listener{};
-  // The last listening flow went to a decoy whose visits are not light.
-  bool listens_dearly = false;
-  // Its small talk, or its listening, waits for the idle budget.
-  bool saves_data = false;
   UploadMeter upload_meter;
-  // Since then it has had frames without data to send, or a probe to answer.
-  Instant owing = kNever;
   // Since then it has had bytes to send, and has sent no more than `sent_before`.
   Instant mute_since = kNever;
   uint64_t sent_before = 0;
   // Since then it has had no streams, and has got no further in telling its relay how they ended.
   Instant unsettled_since = kNever;
-  // When a decoy was last tried for that.
-  Instant last_turn{};
   bool draining = false;
   // Its relay lacks something. Until then a tunnel to another is sought, to take its new streams.
   std::optional<Instant> avoided_until;
@@ -130,11 +117,8 @@ struct Session {
   // When its streams were last cut because no tap hears its relay, unless that has spoken since.
   Instant out_of_reach = kNever;
   bool lost = false;
-  // Visits that were started only to tell its relay so.
-  unsigned farewells = 0;
-  // When it was lost, and when its relay is next sought to be told so.
+  // When it was lost.
   Instant lost_at{};
-  Instant next_reminder{};
   // The tunnel that its greeting said was gone.
   std::weak_ptr<Session> replaces;
 

@@ -1,6 +1,6 @@
 #include "client/tunnels/sessions.hpp"
 
-#include "client/planning/scheduler.hpp"
+#include "client/planning/need.hpp"
 #include "wire/absence.hpp"
 
 namespace refract::client {
@@ -108,7 +108,7 @@ void Sessions::handle_refusal(const Flow& flow, Instant now) {
 void Sessions::doubt(Session& session, Instant now) {
   if (session.doubted == kNever && !session.lost) {
     session.doubted = now;
-    session.last_started = {};
+    on_doubt_(session);
     if (!session.streams.empty()) {
       seek_until_ = now + kSeekInDoubt;
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/decoys/working_set.hpp"
 #include "client/flows/flow.hpp"
 #include "client/tunnels/streams.hpp"
@@ -10,7 +12,9 @@ namespace refract::client {
 // is given up.
 class Sessions {
  public:
-  Sessions(Streams& streams, WorkingSet& decoys) : streams_(streams), decoys_(decoys) {}
+  // `on_doubt` is told when a relay begins to seem dead.
+  Sessions(Streams& streams, WorkingSet& decoys, std::function<void(const Session&)> on_doubt)
+      : streams_(streams), decoys_(decoys), on_doubt_(std::move(on_doubt)) {}
 
   // Oldest first.
   [[nodiscard]] const std::vector<std::shared_ptr<Session>>& all() const { return sessions_; }
@@ -38,6 +42,7 @@ class Sessions {
 
   Streams& streams_;
   WorkingSet& decoys_;
+  std::function<void(const Session&)> on_doubt_;
   std::vector<std::shared_ptr<Session>> sessions_;
   std::vector<std::shared_ptr<Session>> untold_;
   std::shared_ptr<History> history_ = std::make_shared<History>();

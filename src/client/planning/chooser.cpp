@@ -1,4 +1,4 @@
-#include "client/planning/scheduler.hpp"
+#include "client/planning/chooser.hpp"
 
 #include <cmath>
 
@@ -30,11 +30,19 @@ constexpr float kPoorWinRate = 0.66F;
 // The bytes a second that a backlog gets at any price, over this long.
 constexpr float kLeastRate = 16e3;
 constexpr Duration kReliefSpan = 3200ms;
+// A visit that sends no more the other way in that time may start though the link is full there.
+constexpr float kLightLoad = 36e3;
 
 // In seconds: how long a line may wait for room, and by how much a visit must shorten the time in
 // which it would wait for longer.
 constexpr float kLineWait = 1.6F;
 constexpr float kLeastGain = 0.75F;
+
+// A visit is started for a call if each of its megabytes saves this much waiting, counted as
+// seconds of delay times the seconds for which that lasts. See journal/decisions/datagrams.md.
+constexpr float kCallThrift = 0.015F;
+// A visit is judged by this much of its start. Later gaps are left to later visits.
+constexpr Duration kOutlook = 500ms;
 
 struct Queue {
   float known;
@@ -110,6 +118,8 @@ float typically(const Decoy& decoy, Measure measure) {
   return chance * decoy.deck().mean(measure);
 }
 
+Pick any_visit(const std::shared_ptr<Decoy>& decoy) { return {decoy, decoy->deck().most_owed()}; }
+
 // The decoy with the highest score, if any has one above zero.
 template <typename Score>
 std::optional<Pick> best_decoy(const Decoys& decoys, Score score) {
@@ -117,40 +127,43 @@ std::optional<Pick> best_decoy(const Decoys& decoys, Score score) {
   float best_score = 0;
   for (const auto& decoy : decoys) {
     if (const float scored = score(*decoy); scored > best_score) {
-      best = {decoy, decoy->deck().most_owed()};
+      best = any_visit(decoy);
       best_score = scored;
     }
   }
   return best;
 }
 
-float charged_bytes(const Demand& demand, float bytes) {
-  return bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + kFlowBytes;
+float charged_bytes(const Demand& demand, float bytes, const Prices& prices) {
+  return bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + prices.flow_bytes;
 }
 
 // The seconds that a byte costs if it is left to a later visit.
-float price_later(const Demand& demand, const Decoys& decoys, float thrift) {
+float price_later(const Demand& demand, const Decoys& decoys, const Prices& prices) {
   constexpr float kMargin = 1.15F;
   float cheapest = demand.down > 0 ? demand.most_wire_per_useful : 0;
   for (size_t index = 0; index < decoys.size() && cheapest > demand.wire_per_useful; ++index) {
     const Decoy& decoy = *decoys[index];
     const float room = typically(decoy, [](const Card& card) { return total(card.forecast.down); });
-    cheapest = std::min(
-        cheapest, kMargin * charged_bytes(demand, decoy.deck().mean_wire_bytes()) / (room + 1));
+    cheapest =
+        std::min(cheapest, kMargin * charged_bytes(demand, decoy.deck().mean_wire_bytes(), prices) /
+                               (room + 1));
   }
-  return std::max(demand.wire_per_useful, cheapest) * thrift / kMegabyte;
+  return std::max(demand.wire_per_useful, cheapest) * prices.thrift / kMegabyte;
 }
 
 std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& supply,
-                                       const Decoys& decoys, float thrift) {
-  const float later = price_later(demand, decoys, thrift);
+                                       const Decoys& decoys, const Prices& prices) {
+  const float later = price_later(demand, decoys, prices);
   const float before = expected_wait(demand, supply, later);
   const auto saving = [&](const Card& card) {
     Forecast with = supply;
     with.add(card.forecast);
     return before - expected_wait(demand, with, later);
   };
-  const auto price = [&](float bytes) { return thrift * charged_bytes(demand, bytes) / kMegabyte; };
+  const auto price = [&](float bytes) {
+    return prices.thrift * charged_bytes(demand, bytes, prices) / kMegabyte;
+  };
   // A decoy is judged by all its strata. Were it judged by the visit that is due, poor ones would
   // wait for ever, and a decoy that is seldom used would show only its best.
   auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
@@ -171,25 +184,6 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
 }
 
 float coming_second(const Series& series) { return total(series, 1s); }
-
-std::optional<Pick> choose_by_level(const Demand& demand, const Forecast& supply,
-                                    const Decoys& decoys, float thrift) {
-  const float warmth = std::min(coming_second(demand.exchanges), 1.0F) / thrift;
-  const float up = std::min(demand.up + 8e3F * warmth, demand.link_up) - coming_second(supply.up);
-  const float down =
-      std::min(demand.down + 150e3F * warmth, demand.link_down) - coming_second(supply.down);
-  const bool upward = up > kUsualWorth.request.bytes;
-  if (!upward && down < kUsualWorth.answer.bytes) {
-    return std::nullopt;
-  }
-  return best_decoy(decoys, [&](const Decoy& decoy) {
-    const float met = typically(decoy, [&](const Card& card) {
-      return upward ? std::min(up, coming_second(card.forecast.up))
-                    : std::min(down, coming_second(card.forecast.down));
-    });
-    return met * met / (decoy.deck().mean_wire_bytes() + kFlowBytes);
-  });
-}
 
 // In how many seconds the room from `from` on comes to `bytes`.
 float time_for(const Series& room, float bytes, float from) {
@@ -216,7 +210,8 @@ float opening_seconds(const Card& card, Duration round_trip) {
 // move all the same, so it gets the cheapest room there is, short of filling the link the other
 // way.
 std::optional<Pick> relieve(Series Forecast::* way, float backlog, Series Forecast::* back,
-                            float link_back, const Forecast& supply, const Decoys& decoys) {
+                            float link_back, const Forecast& supply, const Decoys& decoys,
+                            const Prices& prices) {
   if (total(supply.*way, kReliefSpan) >= std::min(backlog, kLeastRate * ratio(kReliefSpan, 1s))) {
     return std::nullopt;
   }
@@ -229,48 +224,91 @@ std::optional<Pick> relieve(Series Forecast::* way, float backlog, Series Foreca
     });
     const float load =
         typically(decoy, [&](const Card& card) { return total(card.forecast.*back, kReliefSpan); });
-    return full && load > kFlowBytes ? 0 : room / (decoy.deck().mean_wire_bytes() + kFlowBytes);
+    return full && load > kLightLoad ? 0 : room / prices.of(decoy);
   });
 }
 
-}  // namespace
+// The waiting of a steady `rate` of bytes, in the unit of kCallThrift.
+float waiting(const Series& room, float rate, float backlog, float until) {
+  float sum = 0;
+  for (size_t bin = 0; rate > 0 && bin < kBins && start_of(bin) < until; ++bin) {
+    backlog = std::max(backlog + rate * width_of(bin) - room[bin], 0.0F);
+    sum += backlog / rate * std::min(width_of(bin), until - start_of(bin));
+  }
+  return sum;
+}
 
-std::optional<Pick> Scheduler::choose(const Demand& demand, const Forecast& supply,
-                                      const Decoys& decoys) const {
-  auto pick = kind == Kind::kForecast
-                  ? choose_by_forecast(demand, supply, decoys,
-                                       std::min(thrift * demand.patience, demand.most_thrift))
-                  : choose_by_level(demand, supply, decoys, std::min(thrift, demand.most_thrift));
+// How much room a decoy's visits spread over time, both ways, for their bytes. Room in bulk counts
+// little: its records are filled all at once, and then crowd the user's link.
+float evenness(const Decoy& decoy, const Prices& prices) {
+  const auto spread = [](const Series& room) {
+    float sum = 0;
+    for (const float bytes : room) {
+      sum += std::min(bytes, kDatagramBytes);
+    }
+    return sum;
+  };
+  // The room of any other would not show in the supply, and so would be bought again and again.
+  if (!decoy.is_counted_on()) {
+    return 0;
+  }
+  const float room = decoy.deck().mean([&](const Card& card) {
+    return std::sqrt(spread(card.forecast.up) * spread(card.forecast.down));
+  });
+  return room / prices.of(decoy);
+}
+
+std::optional<Pick> meet(const goal::Carry& carry, const Decoys& decoys, Prices prices) {
+  const auto& [demand, supply] = carry;
+  prices.thrift = std::min(prices.thrift * demand.patience, demand.most_thrift);
+  auto pick = choose_by_forecast(demand, supply, decoys, prices);
   if (!pick) {
-    pick = relieve(&Forecast::up, demand.up, &Forecast::down, demand.link_down, supply, decoys);
+    pick = relieve(&Forecast::up, demand.up, &Forecast::down, demand.link_down, supply, decoys,
+                   prices);
   }
   if (!pick) {
-    pick = relieve(&Forecast::down, demand.down, &Forecast::up, demand.link_up, supply, decoys);
+    pick = relieve(&Forecast::down, demand.down, &Forecast::up, demand.link_up, supply, decoys,
+                   prices);
   }
   return pick;
 }
 
-float price_upward(const Decoys& decoys) {
-  float best = 0;
-  for (const auto& decoy : decoys) {
-    const Deck& deck = decoy->deck();
-    const float room = deck.mean([](const Card& card) { return total(card.forecast.up); });
-    best =
-        std::max(best, decoy->is_counted_on() ? room / (deck.mean_wire_bytes() + kFlowBytes) : 0);
+std::optional<Pick> meet(const goal::Call& call, const Decoys& decoys, const Prices& prices) {
+  const auto pick = best_decoy(decoys, [&](const Decoy& each) { return evenness(each, prices); });
+  if (!pick) {
+    return std::nullopt;
   }
-  return best > 0 ? 1 / best : 0;
+  const float until = ratio(2 * pick->decoy->round_trip() + kOutlook, 1s);
+  const auto both_ways = [&](const Forecast& room) {
+    return waiting(room.up, call.up, call.backlog, until) + waiting(room.down, call.down, 0, until);
+  };
+  const float saving = both_ways(call.supply) - pick->decoy->deck().mean([&](const Card& card) {
+    Forecast with = call.supply;
+    with.add(card.forecast);
+    return both_ways(with);
+  });
+  return saving > kCallThrift * prices.of(*pick->decoy) / kMegabyte ? pick : std::nullopt;
 }
 
-std::optional<Pick> choose_listener(const Decoys& decoys) {
-  return best_decoy(decoys, [](const Decoy& decoy) {
+// These flows are few, and are paid for by the hour, so only their bytes count.
+std::optional<Pick> meet(const goal::Listen& listen, const Decoys& decoys,
+                         const Prices& /*prices*/) {
+  auto pick = best_decoy(decoys, [](const Decoy& decoy) {
     const auto steady = [](const Card& card) {
       return static_cast<float>(card.timeline.steady_until(0, kLongestSilence) / 1ms + 1);
     };
     return typically(decoy, steady) / decoy.deck().mean_wire_bytes();
   });
+  if (pick && pick->decoy->deck().mean_wire_bytes() > listen.most_bytes) {
+    return any_visit(std::ranges::min(decoys, {}, [](const auto& each) {
+      return std::pair(!each->works(), each->deck().mean_wire_bytes());
+    }));
+  }
+  return pick;
 }
 
-std::optional<Pick> choose_talker(const Decoys& decoys, std::span<const Duration> coming) {
+std::optional<Pick> meet(const goal::Chat& chat, const Decoys& decoys, const Prices& /*prices*/) {
+  const std::span<const Duration> coming = chat.coming;
   // The seconds in which a line would no longer be late. A visit with no room must not block its
   // deck.
   const auto gain = [&](const Card& card) {
@@ -301,32 +339,32 @@ std::optional<Pick> choose_talker(const Decoys& decoys, std::span<const Duration
   return std::nullopt;
 }
 
-std::optional<Pick> choose_cheapest(const Decoys& decoys, float up, float down, Duration within) {
-  if (up <= 0 && down <= 0) {
+std::optional<Pick> meet(const goal::Room& wanted, const Decoys& decoys, const Prices& prices) {
+  if (wanted.up <= 0 && wanted.down <= 0) {
     return std::nullopt;
   }
   const auto met = [&](const Series& room, float bytes) {
-    return bytes > 0 ? std::min(total(room, within) / bytes, 1.0F) : 0;
+    return bytes > 0 ? std::min(total(room, wanted.within) / bytes, 1.0F) : 0;
   };
   return best_decoy(decoys, [&](const Decoy& decoy) {
     const auto both = [&](const Card& card) {
-      return met(card.forecast.up, up) + met(card.forecast.down, down);
+      return met(card.forecast.up, wanted.up) + met(card.forecast.down, wanted.down);
     };
-    return typically(decoy, both) / (decoy.deck().mean_wire_bytes() + kFlowBytes);
+    return typically(decoy, both) / prices.of(decoy);
   });
 }
 
-std::optional<Pick> choose_opener(const Decoys& decoys) {
-  return best_decoy(decoys, [](const Decoy& decoy) {
+std::optional<Pick> meet(goal::Open /*goal*/, const Decoys& decoys, const Prices& prices) {
+  return best_decoy(decoys, [&](const Decoy& decoy) {
     const auto talk = [](const Card& card) {
       const float up = coming_second(card.forecast.up) - card.timeline.cookie_room();
       return std::sqrt((1 + std::max(up, 0.0F)) * (1 + coming_second(card.forecast.down)));
     };
-    return typically(decoy, talk) / (decoy.deck().mean_wire_bytes() + kFlowBytes);
+    return typically(decoy, talk) / prices.of(decoy);
   });
 }
 
-std::optional<Pick> choose_quick_opener(const Decoys& decoys) {
+std::optional<Pick> meet(goal::Reopen /*goal*/, const Decoys& decoys, const Prices& prices) {
   std::optional<Pick> best;
   float least = INFINITY;
   for (const auto& decoy : decoys) {
@@ -341,7 +379,31 @@ std::optional<Pick> choose_quick_opener(const Decoys& decoys) {
       }
     }
   }
-  return best ? best : choose_opener(decoys);
+  return best ? best : meet(goal::Open{}, decoys, prices);
+}
+
+std::optional<Pick> meet(goal::Try /*goal*/, const Decoys& decoys, const Prices& /*prices*/) {
+  if (decoys.empty()) {
+    return std::nullopt;
+  }
+  return any_visit(std::ranges::min(
+      decoys, {}, [](const auto& each) { return std::pair(each->last_flow, each->id()); }));
+}
+
+}  // namespace
+
+std::optional<Pick> choose(const Goal& goal, const Decoys& decoys, const Prices& prices) {
+  return std::visit([&](const auto& each) { return meet(each, decoys, prices); }, goal);
+}
+
+float price_upward(const Decoys& decoys, const Prices& prices) {
+  float best = 0;
+  for (const auto& decoy : decoys) {
+    const Deck& deck = decoy->deck();
+    const float room = deck.mean([](const Card& card) { return total(card.forecast.up); });
+    best = std::max(best, decoy->is_counted_on() ? room / prices.of(*decoy) : 0);
+  }
+  return best > 0 ? 1 / best : 0;
 }
 
 }  // namespace refract::client

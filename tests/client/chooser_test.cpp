@@ -1,4 +1,4 @@
-#include "client/planning/scheduler.hpp"
+#include "client/planning/chooser.hpp"
 
 #include <gmock/gmock.h>
 
@@ -19,11 +19,11 @@ std::shared_ptr<Decoy> decoy(const cover::SampleOptions& options) {
   return made;
 }
 
-class SchedulerTest : public testing::TestWithParam<Scheduler::Kind> {
+class SchedulerTest : public testing::Test {
  protected:
   std::string choice(Demand demand, const Forecast& supply = {}) {
     demand.link_up = demand.link_down = 6e6;
-    const auto pick = Scheduler{GetParam()}.choose(demand, supply, decoys_);
+    const auto pick = choose(goal::Carry{demand, supply}, decoys_);
     return pick ? pick->decoy->name() : "";
   }
 
@@ -31,28 +31,33 @@ class SchedulerTest : public testing::TestWithParam<Scheduler::Kind> {
                  decoy({.host = "up.example", .upload = 400'000, .download = 100, .calls = 6})};
 };
 
-TEST_P(SchedulerTest, MatchesTheDecoyToTheDirection) {
+TEST_F(SchedulerTest, MatchesTheDecoyToTheDirection) {
   EXPECT_EQ(choice({.down = 2e6}), "down.example");
   EXPECT_EQ(choice({.up = 2e6}), "up.example");
 }
 
-TEST_P(SchedulerTest, StartsNothingThatIsNotNeeded) {
+TEST_F(SchedulerTest, StartsNothingThatIsNotNeeded) {
   EXPECT_EQ(choice({}), "");
   Forecast supply;
   supply.down.fill(200e3);
   EXPECT_EQ(choice({.down = 300e3}, supply), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Both, SchedulerTest,
-                         testing::Values(Scheduler::Kind::kForecast, Scheduler::Kind::kLevel));
+TEST(Prices, DearerFlowsFavourLongerVisits) {
+  const auto light = decoy({.host = "light.example", .download = 10'000});
+  const auto heavy = decoy({.host = "heavy.example", .download = 400'000});
+  const goal::Room room{.down = 100e3, .within = 5s};
+  EXPECT_EQ(choose(room, {light, heavy}, {.flow_bytes = 0})->decoy, light);
+  EXPECT_EQ(choose(room, {light, heavy}, {.flow_bytes = 5e6})->decoy, heavy);
+}
 
 TEST(Opener, AfterACrashItHasRoomToAskOnceItIsGreeted) {
   const auto quick = decoy({.host = "calls.example", .upload = 1000, .download = 400'000});
   const auto slow = decoy({.host = "up.example", .upload = 20'000, .download = 2000, .calls = 1});
-  EXPECT_EQ(choose_opener({slow, quick})->decoy, slow);
-  EXPECT_EQ(choose_quick_opener({slow, quick})->decoy, quick);
+  EXPECT_EQ(choose(goal::Open{}, {slow, quick})->decoy, slow);
+  EXPECT_EQ(choose(goal::Reopen{}, {slow, quick})->decoy, quick);
   quick->set_standing({.plain_flows = 1});
-  EXPECT_EQ(choose_quick_opener({slow, quick})->decoy, slow);
+  EXPECT_EQ(choose(goal::Reopen{}, {slow, quick})->decoy, slow);
 }
 
 // The two-sample Kolmogorov-Smirnov distance.

@@ -1,0 +1,67 @@
+#include "client/planning/dispatcher.hpp"
+
+#include "wire/invariant.hpp"
+
+namespace refract::client {
+
+Dispatcher::Dispatcher(Flows& flows, const Scheduler& settings)
+    : flows_(flows),
+      settings_(settings),
+      idle_budget_(settings.idle_budget, 90s),
+      search_budget_(settings.idle_budget / 2, 1h) {}
+
+std::optional<Pick> Dispatcher::choose(Need need, Instant now) const {
+  if (need.payment == Payment::kIdle) {
+    need.decoys = affordable(std::move(need.decoys), now);
+  }
+  auto pick = client::choose(need.goal, need.decoys, prices());
+  if (!pick) {
+    return std::nullopt;
+  }
+  if ((need.payment == Payment::kIdleOrWait && !idle_budget_.allows(pick->bytes(), now)) ||
+      (need.payment == Payment::kSearch && !search_budget_.allows(pick->bytes(), now))) {
+    return std::nullopt;
+  }
+  pick->payment = need.payment;
+  return pick;
+}
+
+std::optional<float> Dispatcher::start(const Pick& pick, const std::shared_ptr<Session>& session,
+                                       Instant now, const Opening& opening) {
+  Decoy& decoy = *pick.decoy;
+  if (flows_.is_busy(decoy)) {
+    return std::nullopt;
+  }
+  invariant(decoy.deck().may_play(decoy.deck().strata()[pick.stratum]),
+            "a decoy's visits keep their distribution");
+  if (pick.payment != Payment::kFree && pick.payment != Payment::kSearch) {
+    idle_budget_.spend(pick.bytes(), now);
+  }
+  Card card = opening.plays_starter ? decoy.starter_card() : decoy.play(pick.stratum);
+  const float bytes = card.timeline.wire_bytes();
+  flows_.start(pick.decoy, std::move(card), session, now);
+  return bytes;
+}
+
+Decoys Dispatcher::affordable(Decoys decoys, Instant now) const {
+  std::erase_if(decoys, [&](const auto& each) {
+    return !idle_budget_.allows(each->deck().mean_wire_bytes(), now);
+  });
+  return decoys;
+}
+
+Duration Dispatcher::spacing(Instant now) const {
+  return std::max(settings_.spacing, now < avoids_bursts_until_ ? BanWatch::kSafeSpacing : 0s);
+}
+
+bool Dispatcher::avoid_bursts(Instant now) {
+  constexpr Duration kMemory = 6h;
+  return std::exchange(avoids_bursts_until_, now + kMemory) <= now;
+}
+
+void Dispatcher::handle_network_change() {
+  search_budget_.forgive();
+  avoids_bursts_until_ = {};
+}
+
+}  // namespace refract::client
