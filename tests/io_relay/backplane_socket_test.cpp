@@ -356,6 +356,21 @@ TEST(NextHop, StaysOffTheUplinkWhenARulesTableLosesItsRoute) {
   }).join();
 }
 
+TEST(NextHop, MayHaveAnIpv6Address) {
+  std::jthread([] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    ASSERT_EQ(std::system(R"(set -e
+      ip link add port up type veth peer name switch
+      ip link set switch up
+      ip address add 198.19.0.1/32 dev port
+      ip neighbour add fe80::2 lladdr 02:00:00:00:00:02 dev port
+      ip route add 198.19.1.0/24 via inet6 fe80::2 dev port)"),
+              0);
+    const auto hop = NextHop::to(*IpAddress::parse("198.19.1.1"), relay(), std::nullopt);
+    EXPECT_EQ(hop.value().ethernet, (ByteArray<6>{2, 0, 0, 0, 0, 2}));
+  }).join();
+}
+
 TEST(NextHop, MovesToAWiderRouteOnTheSamePort) {
   std::jthread([] {
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);

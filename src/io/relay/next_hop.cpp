@@ -1,6 +1,7 @@
 #include "io/relay/next_hop.hpp"
 
 #include <linux/rtnetlink.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "io/station/netlink.hpp"
@@ -15,7 +16,8 @@ std::map<uint16_t, Bytes> ask_about(uint16_t type, const Header& header, ByteVie
                                     ByteView source = {}) {
   static_assert(int{RTA_DST} == int{NDA_DST});
   Bytes request = to_bytes(backplane::bytes_of(header));
-  append(request, backplane::bytes_of(rtattr{RTA_LENGTH(4), RTA_DST}));
+  append(request,
+         backplane::bytes_of(rtattr{static_cast<uint16_t>(RTA_LENGTH(address.size())), RTA_DST}));
   append(request, address);
   if (!source.empty()) {
     append(request, backplane::bytes_of(rtattr{RTA_LENGTH(4), RTA_SRC}));
@@ -55,9 +57,13 @@ std::optional<NextHop> NextHop::to(const IpAddress& address, const IpAddress& so
   if (link[IFLA_ADDRESS].size() == hop.own_ethernet.size()) {
     std::ranges::copy(link[IFLA_ADDRESS], hop.own_ethernet.begin());
   }
+  // An IPv4 route may name its router by an IPv6 address (RFC 8950).
+  const ByteView router = route.contains(RTA_VIA) ? ByteView(route[RTA_VIA]).subspan(sizeof(rtvia))
+                          : route.contains(RTA_GATEWAY) ? ByteView(route[RTA_GATEWAY])
+                                                        : address.raw();
+  const uint8_t family = router.size() == sizeof(in_addr) ? AF_INET : AF_INET6;
   auto neighbour =
-      ask_about(RTM_GETNEIGH, ndmsg{.ndm_family = AF_INET, .ndm_ifindex = hop.interface},
-                route.contains(RTA_GATEWAY) ? route[RTA_GATEWAY] : address.raw());
+      ask_about(RTM_GETNEIGH, ndmsg{.ndm_family = family, .ndm_ifindex = hop.interface}, router);
   const Bytes& ethernet = neighbour[NDA_LLADDR];
   const ByteArray<6> loopbacks{};
   if (ethernet.empty() && last && last->interface == hop.interface) {
