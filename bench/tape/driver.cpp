@@ -127,7 +127,7 @@ std::unique_ptr<relay::Lookup> Driver::resolve(std::string_view /*name*/,
   return std::make_unique<Lookup>(*this, listener);
 }
 
-std::unique_ptr<relay::Socket> Driver::connect(const Endpoint& /*to*/,
+std::unique_ptr<relay::Socket> Driver::connect(const Endpoint& /*to*/, tunnel::ExitKey /*key*/,
                                                relay::Socket::Listener& listener) {
   return std::make_unique<Socket>(*this, listener);
 }

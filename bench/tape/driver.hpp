@@ -41,7 +41,7 @@ class Driver : private relay::Egress {
 
   std::unique_ptr<relay::Lookup> resolve(std::string_view name,
                                          relay::Lookup::Listener& listener) override;
-  std::unique_ptr<relay::Socket> connect(const Endpoint& to,
+  std::unique_ptr<relay::Socket> connect(const Endpoint& to, tunnel::ExitKey key,
                                          relay::Socket::Listener& listener) override;
   void handle_egress(const Input& input, Instant now);
 

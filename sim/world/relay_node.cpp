@@ -124,7 +124,7 @@ void RelayNode::wake() {
   }
 }
 
-std::unique_ptr<relay::Socket> RelayNode::connect(const Endpoint& to,
+std::unique_ptr<relay::Socket> RelayNode::connect(const Endpoint& to, tunnel::ExitKey /*key*/,
                                                   relay::Socket::Listener& listener) {
   return world_.origin->accept(number_of(to.address) + to.port - kOriginPort, *this, listener);
 }

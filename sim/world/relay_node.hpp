@@ -36,7 +36,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   std::unique_ptr<relay::Lookup> resolve(std::string_view, relay::Lookup::Listener&) override {
     throw std::logic_error("simulated users name no hosts");
   }
-  std::unique_ptr<relay::Socket> connect(const Endpoint& to,
+  std::unique_ptr<relay::Socket> connect(const Endpoint& to, tunnel::ExitKey key,
                                          relay::Socket::Listener& listener) override;
   void boot();
   void wake();

@@ -429,6 +429,7 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
                                               : decoy.addresses().broke_down(flow.tried());
   }
   if (reached_decoy(progress)) {
+    sessions_.handle_plain_flow(flow);
     planner_.handle_plain_visit(static_cast<float>(flow.sent() + flow.unspent()), now);
     decoy.last_plain = session ? now : decoy.last_plain;
   }

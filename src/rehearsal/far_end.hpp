@@ -6,6 +6,7 @@
 #include "crypto/offer.hpp"
 #include "rehearsal/world.hpp"
 #include "tunnel/cookie_frames.hpp"
+#include "tunnel/exit_key.hpp"
 #include "tunnel/filler.hpp"
 #include "wire/absence.hpp"
 
@@ -227,7 +228,9 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     const bool forges = !is_token && world_.greetings_to_forge > 0;
     world_.greetings_to_forge -= forges ? 1 : 0;
     const bool posing = forges || (world_.tap_poses_as_relay && is_token);
-    const auto tunnel = posing ? pose() : known != world_.tunnels_.end() ? known->second : greet();
+    const auto tunnel = posing                           ? pose()
+                        : known != world_.tunnels_.end() ? known->second
+                                                         : greet(offer.tunnel);
     lane_->attach(tunnel);
     tunnel_ = tunnel;
     site_.resumed += tls_.resumed() ? 1 : 0;
@@ -245,9 +248,10 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     return true;
   }
 
-  std::shared_ptr<tunnel::Tunnel> greet() {
-    const auto made = tunnel::welcome({world_.random_.u64(), relay_}, verdict_.secret,
-                                      crypto::reveal(hello_.random), kRelayKey, world_.random_);
+  std::shared_ptr<tunnel::Tunnel> greet(uint64_t offered) {
+    const auto made =
+        tunnel::welcome({tunnel::new_tunnel_id(offered, world_.random_.u64()), relay_},
+                        verdict_.secret, crypto::reveal(hello_.random), kRelayKey, world_.random_);
     const auto tunnel = host(made->greeting, made->secret);
     if (world_.fleet_is_full) {
       world_.surplus_.insert(tunnel);
@@ -267,6 +271,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   std::shared_ptr<tunnel::Tunnel> host(const tunnel::Greeting& greeting,
                                        const tunnel::Secret& secret) {
     lane_->greet(greeting);
+    world_.greetings.push_back(greeting);
     return world_.tunnels_[greeting.tunnel] =
                std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret, kRelayLimits);
   }

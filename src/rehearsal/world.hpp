@@ -126,6 +126,7 @@ class World : private Host {
   // Those that the client has yet to close.
   std::set<SocketId> reset_sockets;
   std::vector<Outcome> outcomes;
+  std::vector<tunnel::Greeting> greetings;
   std::vector<Status> statuses;
   std::vector<std::string> refreshed;
   std::vector<std::string> bundle_refusals;

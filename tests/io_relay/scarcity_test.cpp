@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "io/relay/tcp_socket.hpp"
+#include "io/relay/udp_socket.hpp"
 #include "io_relay/loopback.hpp"
 
 namespace refract::io {
@@ -37,7 +38,7 @@ struct Scarcity : testing::Test, relay::Socket::Listener {
   }
 
   TcpAttempt dial() {
-    return connect_tcp(poller, local_endpoint(server.get()), sources, *ports, random, *this);
+    return connect_tcp(poller, local_endpoint(server.get()), sources, key, *ports, random, *this);
   }
   // The server's end of the oldest connection, and where that came from.
   std::pair<Descriptor, Endpoint> take() {
@@ -51,6 +52,7 @@ struct Scarcity : testing::Test, relay::Socket::Listener {
   crypto::Random random{1};
   std::optional<SourcePorts> ports;
   std::vector<IpAddress> sources;
+  tunnel::ExitKey key{};
   Descriptor server;
   std::vector<std::unique_ptr<relay::Socket>> held;
 };
@@ -113,6 +115,36 @@ TEST_F(Scarcity, AFullDestinationIsKnownAsSuchAndLeavesPortsToOthers) {
     EXPECT_EQ(connect(another_programs.get(), &address.any, address.size()), 0);
     server = bound_socket(SOCK_STREAM, 444);
     EXPECT_TRUE(dial().socket);
+  });
+}
+
+TEST_F(Scarcity, OneKeyLeavesByOneAddressForEveryDestinationAndForUdp) {
+  on_a_small_host([&] {
+    for (const char* text : {"127.0.0.2", "::1", "127.0.0.3", "127.0.0.4", "127.0.0.5"}) {
+      sources.push_back(*IpAddress::parse(text));
+    }
+    server = Descriptor(socket(AF_INET, SOCK_STREAM, 0));
+    const auto everywhere = SocketAddress::of(*Endpoint::parse("0.0.0.0:444"));
+    ASSERT_EQ(bind(server.get(), &everywhere.any, everywhere.size()), 0);
+    listen(server.get(), 10);
+    const Descriptor callee = bound_socket(SOCK_DGRAM, 3478);
+    std::set<IpAddress> used;
+    for (uint64_t tunnel = 1; tunnel < 100; tunnel += 2) {
+      key = tunnel::exit_key(tunnel);
+      const Endpoint peer = local_endpoint(callee.get());
+      bind_udp(poller, peer.address, sources, key, *this)->send(peer, Bytes(1));
+      SocketAddress caller;
+      socklen_t size = sizeof caller;
+      recvfrom(callee.get(), nullptr, 0, 0, &caller.any, &size);
+      for (const char* site : {"127.0.1.1:444", "127.0.1.2:444", "127.0.1.3:444"}) {
+        const auto ours =
+            connect_tcp(poller, *Endpoint::parse(site), sources, key, *ports, random, *this).socket;
+        ASSERT_TRUE(ours);
+        ASSERT_EQ(take().second.address, caller.endpoint().address);
+      }
+      used.insert(caller.endpoint().address);
+    }
+    EXPECT_EQ(used.size(), 4);
   });
 }
 

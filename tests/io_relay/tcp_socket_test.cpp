@@ -16,8 +16,8 @@ struct TcpSocketTest : testing::Test, relay::Socket::Listener {
   void handle_socket(Instant /*now*/) override {}
 
   void dial() {
-    ours = connect_tcp(poller, local_endpoint(server.get()), {&kAnyLoopbackPort.address, 1}, ports,
-                       random, *this)
+    ours = connect_tcp(poller, local_endpoint(server.get()), {&kAnyLoopbackPort.address, 1}, {},
+                       ports, random, *this)
                .socket;
     ASSERT_TRUE(poll_until(poller, [&] { return ours->state() != State::kConnecting; }));
   }

@@ -37,5 +37,23 @@ TEST(WayOut, ARelayBehindANatNeedsAPublicAddressOfThatFamily) {
   }).join();
 }
 
+TEST(WayOut, AFurtherEgressAddressTakesItsShareOfUsersAndMovesNoOthers) {
+  std::vector<IpAddress> before;
+  for (const char* text : {"198.19.1.1", "198.19.1.2", "2001:db8::1", "198.19.1.3"}) {
+    before.push_back(*IpAddress::parse(text));
+  }
+  std::vector after = before;
+  after.insert(after.begin(), *IpAddress::parse("198.19.1.4"));
+  size_t moved = 0;
+  for (uint64_t tunnel = 1; tunnel < 8000; tunnel += 2) {
+    const tunnel::ExitKey key = tunnel::exit_key(tunnel);
+    const size_t index = exit_index(after, relay::Way::kIpv4, key);
+    moved += index == 0 ? 1 : 0;
+    ASSERT_TRUE(index == 0 || after[index] == before[exit_index(before, relay::Way::kIpv4, key)]);
+    ASSERT_TRUE(after[index].is_v4());
+  }
+  EXPECT_NEAR(moved, 1000, 150);
+}
+
 }  // namespace
 }  // namespace refract::io

@@ -89,6 +89,12 @@ TEST_F(DialerTest, RefusesAnAddressOfItsOwnHostThoughItsRangeIsOpen) {
   EXPECT_TRUE(EgressPolicy({{egress.own}}, {}, {}).permits_own(egress.own));
 }
 
+TEST_F(DialerTest, LeavesByItsTunnelsAddress) {
+  SpareSockets::Claim its(spare, 0xabc'1235);
+  Dialer(egress, policy, its, timers, *this).dial("198.18.0.1", 443, now);
+  EXPECT_EQ(egress.peers.at(0).key, tunnel::ExitKey{0x1234});
+}
+
 TEST_F(DialerTest, DoesNotEvenResolveForAClosedPort) {
   dial("mail.example", 25);
   EXPECT_EQ(state, State::kForbidden);

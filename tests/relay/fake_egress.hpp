@@ -14,6 +14,7 @@ class FakeEgress final : public Egress {
   // The far end of one socket.
   struct Peer {
     Endpoint endpoint;
+    tunnel::ExitKey key{};
     Socket::Listener* listener = nullptr;  // null once the relay has dropped the socket
     Socket::State state = Socket::State::kConnecting;
     Bytes received;
@@ -40,6 +41,7 @@ class FakeEgress final : public Egress {
 
   // One UDP socket.
   struct Port {
+    tunnel::ExitKey key{};
     Socket::Listener* listener = nullptr;  // null once the relay has dropped the socket
     std::vector<std::pair<Endpoint, Bytes>> sent;
     std::deque<std::pair<Endpoint, Bytes>> unread;
@@ -67,19 +69,20 @@ class FakeEgress final : public Egress {
     return std::make_unique<FakeLookup>(queries.emplace_back(std::string(name), &listener));
   }
 
-  std::unique_ptr<Socket> connect(const Endpoint& to, Socket::Listener& listener) override {
+  std::unique_ptr<Socket> connect(const Endpoint& to, tunnel::ExitKey key,
+                                  Socket::Listener& listener) override {
     if (throws) {
       throw std::length_error("planted");
     }
     if (to.address == unstartable) {
       return nullptr;
     }
-    return std::make_unique<FakeSocket>(peers.emplace_back(to, &listener));
+    return std::make_unique<FakeSocket>(peers.emplace_back(to, key, &listener));
   }
 
-  std::unique_ptr<DatagramSocket> bind(const IpAddress& /*peer*/,
+  std::unique_ptr<DatagramSocket> bind(const IpAddress& /*peer*/, tunnel::ExitKey key,
                                        Socket::Listener& listener) override {
-    return std::make_unique<FakeDatagramSocket>(ports.emplace_back(&listener));
+    return std::make_unique<FakeDatagramSocket>(ports.emplace_back(key, &listener));
   }
 
   [[nodiscard]] bool is_own(const IpAddress& address) const override { return address == own; }

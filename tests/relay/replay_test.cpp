@@ -50,6 +50,17 @@ struct ReplayTest : testing::Test {
   std::deque<Conversation> talks;
 };
 
+TEST_F(ReplayTest, ATunnelThatFollowsAnotherHasItsExitKeyAndAnIdOfItsOwn) {
+  ASSERT_TRUE(is_claimed(0, 0));
+  const uint64_t first = tunnel_of(talks.back());
+  ASSERT_TRUE(is_claimed(2, tunnel::id_to_follow(first)));
+  const uint64_t second = tunnel_of(talks.back());
+  EXPECT_NE(second, first);
+  EXPECT_EQ(tunnel::exit_key(second), tunnel::exit_key(first));
+  ASSERT_TRUE(is_claimed(4, 0));
+  EXPECT_NE(tunnel::exit_key(tunnel_of(talks.back())), tunnel::exit_key(first));
+}
+
 struct FullRelay : ReplayTest {
   static config::Fleet fleet() {
     config::Fleet fleet = small_fleet();

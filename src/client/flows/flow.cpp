@@ -73,7 +73,7 @@ void SilencedReader::read(ByteView records, Instant now) {
 
 Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> station,
            std::shared_ptr<Decoy> decoy, Card card, std::shared_ptr<Session> session,
-           const crypto::Tag& tag, Instant now)
+           uint64_t tunnel_id, const crypto::Tag& tag, Instant now)
     : socket_(socket),
       context_(context),
       station_(std::move(station)),
@@ -81,6 +81,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
       try_(decoy_->addresses().next_try()),
       card_(std::move(card)),
       session_(std::move(session)),
+      tunnel_id_(tunnel_id),
       tag_(tag),
       lane_(tunnel::Role::kClient, tag.secret),
       head_start_(context.host.reaction_time()),
@@ -483,7 +484,7 @@ crypto::Offer Flow::make_offer() {
                       .station_key = station_->key_id,
                       .profile = card_.profile->id,
                       .seed = card_.seed.bits,
-                      .tunnel = session_ ? session_->greeting.tunnel : 0};
+                      .tunnel = tunnel_id_};
   for (size_t record = 0; record < offer.peepholes.size(); ++record) {
     tls_->reader().keystream(record, MutableBytes(offer.peepholes).subspan(record, 1));
   }

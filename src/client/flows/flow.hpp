@@ -58,10 +58,10 @@ class Flow {
     Listener& listener;
   };
 
-  // With no `session` it asks for a new tunnel.
+  // With no `session` it asks for a new tunnel. `tunnel_id` goes into its offer.
   Flow(SocketId socket, Context context, std::shared_ptr<const Station> station,
        std::shared_ptr<Decoy> decoy, Card card, std::shared_ptr<Session> session,
-       const crypto::Tag& tag, Instant now);
+       uint64_t tunnel_id, const crypto::Tag& tag, Instant now);
 
   void handle_connected(Instant now);
   [[nodiscard]] size_t read_size() const;
@@ -148,6 +148,7 @@ class Flow {
   Addresses::Try try_;
   Card card_;
   std::shared_ptr<Session> session_;
+  uint64_t tunnel_id_;
   crypto::Tag tag_;
   tunnel::Lane lane_;
 

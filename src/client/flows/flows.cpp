@@ -61,8 +61,10 @@ bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
 }  // namespace
 
 void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
-                  Instant now) {
-  const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(), now);
+                  Instant now, const tunnel::Greeting& wanted) {
+  const tunnel::Greeting& to = session ? session->greeting : wanted;
+  const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(),
+                                  {to.relay, static_cast<uint8_t>(to.shard)}, now);
   last_started_ = now;
   decoy->bans.note_start(now);
   if (session) {
@@ -75,13 +77,14 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
   const SocketId socket = decoy->last_flow = next_socket_++;
   connects_as_browser_ = station_->persona_at(*decoy).is_browser();
   flows_[socket] = std::make_unique<Flow>(socket, context_, station_, decoy, std::move(card),
-                                          std::move(session), tag, now);
+                                          std::move(session), to.tunnel, tag, now);
   settle(socket);
 }
 
 // A token cannot start a new tunnel. So the first flow after a silence does without, in case the
 // relay has died meanwhile, unless only tokens have been getting through.
-crypto::Tag Flows::tag_for(const IpAddress& address, Session* session, Instant now) {
+crypto::Tag Flows::tag_for(const IpAddress& address, Session* session, crypto::Home home,
+                           Instant now) {
   const bool scouts = session != nullptr && !session->flooded &&
                       now - std::max(session->last_heard(), session->last_started) > kUnheard;
   if (session != nullptr && !session->tokens.empty() && session->doubted == kNever && !scouts) {
@@ -89,9 +92,7 @@ crypto::Tag Flows::tag_for(const IpAddress& address, Session* session, Instant n
     session->tokens.pop_back();
     return tag;
   }
-  return make_tag(station_->tag_public, address,
-                  session != nullptr ? session->home() : crypto::Home{}, context_.host.wall_time(),
-                  context_.random);
+  return make_tag(station_->tag_public, address, home, context_.host.wall_time(), context_.random);
 }
 
 Flow* Flows::find(SocketId socket) const {

@@ -25,9 +25,9 @@ class Flows {
   // Of the latest flow, already when it connects.
   [[nodiscard]] bool connects_as_browser() const { return connects_as_browser_; }
 
-  // With no `session` the flow asks for a new tunnel.
+  // With no `session` the flow asks for a new tunnel, of the relay that `wanted` names, if any.
   void start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
-             Instant now);
+             Instant now, const tunnel::Greeting& wanted = {});
   // Null if it has been closed.
   [[nodiscard]] Flow* find(SocketId socket) const;
   // Call after each call into a flow, which may be gone afterwards.
@@ -72,7 +72,7 @@ class Flows {
   LinkMeters link;
 
  private:
-  crypto::Tag tag_for(const IpAddress& address, Session* session, Instant now);
+  crypto::Tag tag_for(const IpAddress& address, Session* session, crypto::Home home, Instant now);
 
   Flow::Context context_;
   std::shared_ptr<const Station> station_;

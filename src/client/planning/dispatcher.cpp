@@ -39,7 +39,7 @@ std::optional<float> Dispatcher::start(const Pick& pick, const std::shared_ptr<S
   }
   Card card = opening.plays_starter ? decoy.starter_card() : decoy.play(pick.stratum);
   const float bytes = card.timeline.wire_bytes();
-  flows_.start(pick.decoy, std::move(card), session, now);
+  flows_.start(pick.decoy, std::move(card), session, now, opening.wanted);
   return bytes;
 }
 

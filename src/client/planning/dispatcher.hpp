@@ -14,6 +14,8 @@ class Dispatcher {
   struct Opening {
     // It plays one of the bundle's own visits, for a relay that may not know the stored profile.
     bool plays_starter = false;
+    // The relay to ask, and the id to offer it.
+    tunnel::Greeting wanted;
   };
 
   Dispatcher(Flows& flows, const Scheduler& settings);

@@ -96,7 +96,8 @@ void Planner::seek(Instant now) {
     need.payment = Payment::kSearch;
   }
   const auto pick = dispatcher_.choose(std::move(need), now);
-  const Dispatcher::Opening opening{.plays_starter = setbacks % kStarterEvery == kFirstStarter};
+  const Dispatcher::Opening opening{.plays_starter = setbacks % kStarterEvery == kFirstStarter,
+                                    .wanted = parts_.sessions.sitting().next_tunnel(now)};
   if (!pick || !dispatcher_.start(*pick, nullptr, now, opening)) {
     return;
   }
@@ -151,7 +152,8 @@ void Planner::try_for_room(Instant now) {
       if (const auto session = parts_.sessions.current()) {
         planner_of(session).try_decoy(pick->decoy, now);
       } else {
-        dispatcher_.start(*pick, nullptr, now, {});
+        dispatcher_.start(*pick, nullptr, now,
+                          {.wanted = parts_.sessions.sitting().next_tunnel(now)});
       }
     }
   }

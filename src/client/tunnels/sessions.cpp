@@ -90,6 +90,7 @@ void Sessions::handle_word(const Flow& flow, Instant now) {
 void Sessions::handle_filler(const Flow& flow, Instant now) {
   if (Session& session = *flow.session(); flow.started() >= session.deposed) {
     session.deposed = now;
+    sitting_.leave(session);
     doubt(session, now);
   }
 }
@@ -123,6 +124,9 @@ void Sessions::review(Instant now) {
     if (session->is_in_outage(now)) {
       doubt(*session, now);
     }
+    if (session->avoided_until || (session->draining && !session->tunnel->worn())) {
+      sitting_.leave(*session);
+    }
     if (session->avoided_until && (current() || now >= *session->avoided_until)) {
       session->draining |= current() != nullptr;
       session->avoided_until.reset();
@@ -131,6 +135,7 @@ void Sessions::review(Instant now) {
   const auto preferred = current();
   if (preferred) {
     seek_until_ = now;
+    sitting_.note_use(*preferred, now);
   }
   for (const auto& session : sessions_) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {

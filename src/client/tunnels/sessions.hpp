@@ -4,6 +4,7 @@
 
 #include "client/decoys/working_set.hpp"
 #include "client/flows/flow.hpp"
+#include "client/tunnels/sitting.hpp"
 #include "client/tunnels/streams.hpp"
 
 namespace refract::client {
@@ -24,6 +25,7 @@ class Sessions {
   [[nodiscard]] std::shared_ptr<Session> current() const;
   // Another tunnel is wanted, if none takes new streams.
   [[nodiscard]] bool wants_another(Instant now) const;
+  [[nodiscard]] const Sitting& sitting() const { return sitting_; }
 
   // What flows have shown of their relays.
   void handle_greeting(const Flow& flow, std::shared_ptr<Session> session, Instant now);
@@ -31,6 +33,8 @@ class Sessions {
   void handle_filler(const Flow& flow, Instant now);
   // A decoy that has worked has answered a tunnel's flow itself.
   void handle_refusal(const Flow& flow, Instant now);
+  // Any decoy has answered any flow itself.
+  void handle_plain_flow(const Flow& flow) { sitting_.note_plain_flow(flow.session().get()); }
 
   void lose(Session& session);
   void review(Instant now);
@@ -47,6 +51,7 @@ class Sessions {
   std::vector<std::shared_ptr<Session>> untold_;
   std::shared_ptr<History> history_ = std::make_shared<History>();
   Instant seek_until_{};
+  Sitting sitting_;
 };
 
 }  // namespace refract::client

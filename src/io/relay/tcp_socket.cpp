@@ -1,6 +1,5 @@
 #include "io/relay/tcp_socket.hpp"
 
-#include <absl/hash/hash.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -179,14 +178,13 @@ std::pair<Descriptor, int> start_connecting(const Endpoint& from, const Endpoint
 
 }  // namespace
 
-// One destination sees one of our addresses while that has ports, since some sites tie a login to
-// it.
+// Another address serves only if the chosen one has no port left for the destination.
 TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
-                       SourcePorts& ports, crypto::Random& random,
+                       tunnel::ExitKey key, SourcePorts& ports, crypto::Random& random,
                        relay::Socket::Listener& listener, const std::optional<IpAddress>& router) {
   const IpAddress any = to.address.is_v4() ? IpAddress::from_bytes(ByteArray<4>{}) : IpAddress{};
   sources = sources.empty() ? std::span(&any, 1) : sources;
-  const size_t first = absl::Hash<IpAddress>()(to.address) % sources.size();
+  const size_t first = exit_index(sources, relay::way_to(to.address), key);
   size_t full = 0;
   for (size_t i = 0; i < sources.size() && full < kMostSourcesTried; ++i) {
     // After the first they are drawn, so that all of a long list come into use.

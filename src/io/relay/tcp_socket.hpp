@@ -13,10 +13,10 @@ struct TcpAttempt {
   bool lacks_ports = false;
 };
 
-// Starts connecting to a destination, from one of `sources` that has its family. With no sources
+// Starts connecting to a destination, from the one of `sources` that `key` chooses. With no sources
 // the kernel chooses. `router` is the first hop on the way there.
 TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
-                       SourcePorts& ports, crypto::Random& random,
+                       tunnel::ExitKey key, SourcePorts& ports, crypto::Random& random,
                        relay::Socket::Listener& listener,
                        const std::optional<IpAddress>& router = {});
 

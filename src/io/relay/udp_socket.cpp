@@ -1,9 +1,9 @@
 #include "io/relay/udp_socket.hpp"
 
-#include <absl/hash/hash.h>
 #include <sys/socket.h>
 
 #include "io/relay/descriptor_limit.hpp"
+#include "io/relay/way_out.hpp"
 #include "io/station/socket_address.hpp"
 
 namespace refract::io {
@@ -49,9 +49,10 @@ class UdpSocket final : public relay::DatagramSocket, private Poller::Watcher {
 
 }  // namespace
 
-// The source is the one that TCP would take to that peer, since a call's server may compare them.
+// The source is the one that TCP would take, since a call's server may compare them.
 std::unique_ptr<relay::DatagramSocket> bind_udp(Poller& poller, const IpAddress& peer,
                                                 std::span<const IpAddress> sources,
+                                                tunnel::ExitKey key,
                                                 relay::Socket::Listener& listener) {
   Descriptor fd(
       ::socket(peer.is_v4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -63,7 +64,7 @@ std::unique_ptr<relay::DatagramSocket> bind_udp(Poller& poller, const IpAddress&
   }
   const IpAddress any = peer.is_v4() ? IpAddress::from_bytes(ByteArray<4>{}) : IpAddress{};
   sources = sources.empty() ? std::span(&any, 1) : sources;
-  const size_t first = absl::Hash<IpAddress>()(peer) % sources.size();
+  const size_t first = exit_index(sources, relay::way_to(peer), key);
   for (size_t i = 0; i < sources.size(); ++i) {
     const IpAddress& source = sources[(first + i) % sources.size()];
     const auto local = SocketAddress::of({source, 0});

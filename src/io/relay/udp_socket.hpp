@@ -5,10 +5,11 @@
 
 namespace refract::io {
 
-// A socket of `peer`'s family on a random port, at one of `sources`. With no sources the kernel
-// chooses. Null if there can be none.
+// A socket of `peer`'s family on a random port, at the one of `sources` that `key` chooses. With no
+// sources the kernel chooses. Null if there can be none.
 std::unique_ptr<relay::DatagramSocket> bind_udp(Poller& poller, const IpAddress& peer,
                                                 std::span<const IpAddress> sources,
+                                                tunnel::ExitKey key,
                                                 relay::Socket::Listener& listener);
 
 }  // namespace refract::io

@@ -46,6 +46,18 @@ std::vector<IpAddress> sources_of(const config::Relay& relay) {
   return sources;
 }
 
+// Rendezvous hashing.
+size_t exit_index(std::span<const IpAddress> sources, relay::Way way, tunnel::ExitKey key) {
+  ByteArray<18> both{};
+  both[16] = static_cast<uint16_t>(key) >> 8;
+  both[17] = static_cast<uint8_t>(key);
+  const auto weight = [&](const IpAddress& source) {
+    std::ranges::copy(source.bytes, both.begin());
+    return std::pair(relay::way_to(source) == way, std::hash<std::string_view>()(as_text(both)));
+  };
+  return std::ranges::max_element(sources, {}, weight) - sources.begin();
+}
+
 std::optional<std::string> unnamed_nat(const config::Relay& relay) {
   const auto addresses = relay.public_addresses.value_or(std::vector<Prefix>());
   for (const IpAddress& source : sources_of(relay)) {

@@ -46,7 +46,7 @@ DatagramSocket* Association::open_socket(size_t socket, const IpAddress& peer) {
     return nullptr;
   }
   Port& port = ports_.try_emplace(socket, listener_).first->second;
-  port.socket = egress_.bind(peer, port);
+  port.socket = egress_.bind(peer, tunnel::exit_key(claim_.tunnel()), port);
   if (!port.socket) {
     ports_.erase(socket);
     return nullptr;

@@ -154,7 +154,8 @@ void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
 void Dialer::try_next(Instant now) {
   claim_.set_sockets(attempts_.size());
   for (bool started = false; !started && !untried_.empty(); untried_.pop_back()) {
-    if (auto socket = egress_.connect({untried_.back(), port_}, listener_)) {
+    if (auto socket = egress_.connect({untried_.back(), port_}, tunnel::exit_key(claim_.tunnel()),
+                                      listener_)) {
       if (!attempts_.empty() && !claim_.may_grow()) {
         attempts_.erase(attempts_.begin());
       }

@@ -10,6 +10,7 @@
 
 #include "relay/egress/spare_sockets.hpp"
 #include "tunnel/connection.hpp"
+#include "tunnel/exit_key.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -92,10 +93,12 @@ class Egress {
   [[nodiscard]] virtual bool is_behind_unnamed_nat() const { return false; }
   // Whether a connection to the address would test the way out. None does in a simulated world.
   [[nodiscard]] virtual bool can_probe(const IpAddress& /*address*/) const { return false; }
-  // Null if the attempt cannot even start, which says nothing of the destination.
-  virtual std::unique_ptr<Socket> connect(const Endpoint& to, Socket::Listener& listener) = 0;
+  // Null if the attempt cannot even start, which says nothing of the destination. One key leaves by
+  // one address, for each family.
+  virtual std::unique_ptr<Socket> connect(const Endpoint& to, tunnel::ExitKey key,
+                                          Socket::Listener& listener) = 0;
   // A socket for peers of that one's family. Null if none can be had, as in a simulated world.
-  virtual std::unique_ptr<DatagramSocket> bind(const IpAddress& /*peer*/,
+  virtual std::unique_ptr<DatagramSocket> bind(const IpAddress& /*peer*/, tunnel::ExitKey /*key*/,
                                                Socket::Listener& /*listener*/) {
     return nullptr;
   }

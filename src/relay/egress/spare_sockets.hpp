@@ -23,6 +23,7 @@ class SpareSockets {
       set_lookups(0);
     }
 
+    [[nodiscard]] uint64_t tunnel() const { return tunnel_; }
     // Whether a stream that has a socket may open another. A tunnel gets no more than it leaves to
     // the others.
     [[nodiscard]] bool may_grow() const;

@@ -341,7 +341,8 @@ void Uplink::Check::start_round(Instant now) {
     probes += targets.empty() ? 0 : 1;
     if (subject_ == Of::kConnections) {
       for (const IpAddress& address : targets) {
-        sockets_.emplace_back(way_to(address), egress_.connect({address, decoy.port}, *this));
+        sockets_.emplace_back(way_to(address), egress_.connect({address, decoy.port},
+                                                               tunnel::exit_key(2 * turn_), *this));
       }
     } else if (!targets.empty()) {
       // With the dot, no line of /etc/hosts answers in the resolver's place.

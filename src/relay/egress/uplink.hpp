@@ -155,7 +155,7 @@ class Uplink {
     Instant dead_since_ = kNever;
     // The first few that were dialed in vain since the last answer.
     std::vector<size_t> silent_destinations_;
-    // Decoys and their addresses take turns.
+    // Decoys, their addresses and ours take turns.
     size_t turn_ = 0;
     std::vector<std::pair<Way, std::unique_ptr<Socket>>> sockets_;
     std::vector<std::unique_ptr<Lookup>> lookups_;

@@ -4,6 +4,7 @@
 #include "crypto/elligator.hpp"
 #include "relay/tunnels/session.hpp"
 #include "tunnel/cookie_frames.hpp"
+#include "tunnel/exit_key.hpp"
 
 namespace refract::relay {
 namespace {
@@ -143,9 +144,10 @@ class TunnelRecords final : public Records {
 
  private:
   std::shared_ptr<Session> greet(Context& context, const Takeover& takeover, Instant now) {
-    const tunnel::Greeting greeting{.tunnel = context.random.u64() | 1,
-                                    .relay = context.home.relay,
-                                    .shard = context.home.shard};
+    const tunnel::Greeting greeting{
+        .tunnel = tunnel::new_tunnel_id(takeover.found.offer.tunnel, context.random.u64()),
+        .relay = context.home.relay,
+        .shard = context.home.shard};
     const auto tag = takeover.found.client_random;
     const auto welcome = tunnel::welcome(greeting, takeover.tag_secret, crypto::reveal(tag),
                                          takeover.station_key, context.random);
