@@ -28,7 +28,7 @@ The limit follows the best rate of half a second, not the mean, which falls with
 That design [cut slow users' downloads](../bugs/fixed/3106-slow-downloads-were-cut.md). Its wrong rule was to read at full speed first and to shrink afterwards.
 The first burst taught both kernels a high rate, and each shrinking then stopped the reading until the excess had drained.
 
-| Five downloads on 3 Mbit/s with 2% loss, one run each | In the relay's kernel | The server's send buffer | Given up by nginx |
+| Five downloads on 3 Mbit/s with 2% loss; two runs each, with buffers read in one | In the relay's kernel | The server's send buffer | Given up by nginx |
 |---|---|---|---|
 | Shrink afterwards | 0.8 to 8.2 MB, behind a limit of 0.26 | 2.4 to 4.2 MB | 5 of 5 |
 | Both rules below | 0.16 MB | 0.3 to 1.1 MB | 0 of 5 |
@@ -37,7 +37,7 @@ The first burst taught both kernels a high rate, and each shrinking then stopped
    A destination 280 ms away then filled a link of 20 Mbit/s as a near one did: 18.9 against 18.8 Mbit/s.
 2. **A stream may always replace what it has sent, up to 25 KB a second,** while the tunnel is within its budget. Without this, a limit that falls from 2 MB to 512 KB stops a stream of 35 KB a second for 43 s, and a share that falls as others start does so for longer.
 
-The two were not run apart on the real programs. Each has a test that fails without it.
+In 180 s the five got 48 and 38 MB before, and 29 and 41 after; the links ran late by up to 65 ms in the run of 29. The two rules were not run apart on the real programs. Each has a test that fails without it.
 
 | What lost, on paper | Why |
 |---|---|
@@ -46,7 +46,14 @@ The two were not run apart on the real programs. Each has a test that fails with
 | To size the window wholly by the rate | `SO_RCVBUF` stops at `rmem_max`, which is 208 KB on Debian 12 |
 | To narrow a wide window again | That is the pause |
 
-**Cost.** Until the first half second of a stream has been measured, a destination sends 128 to 160 KB a round trip. By calculation an answer of 1 MB takes two or three round trips more: 40 ms from a near server, and 0.3 s from one 100 ms away.
+**Cost.** Until the first half second of a stream has been measured, a destination sends 128 to 160 KB a round trip. On a link of 50 Mbit/s, with old and new run side by side three times on a busy machine:
+
+| The server's round trip | 1.5 MB, median of nine: old; new | A long download, Mbit/s: old; new |
+|---|---|---|
+| 15 ms | 1.11 to 1.15 s; 1.07 to 1.19 | 43 to 46; 44 to 46 |
+| 100 ms | 1.78 to 1.85 s; **2.02 to 2.16** | 44 to 47; 45 to 46 |
+| 280 ms | 3.59 to 4.21 s; 3.71 to 4.65 | 44 to 46; 47 |
+
 A stream that was once fast and far keeps its large buffers, so a seek after the link has slowed waits behind them.
 
 **Tests.** `StuckStreams.TheRelayReadsAheadOnlyAsFarAsTheLinkIsFast`, `.SlowDownloadsAreReadWithoutAPause`, `Download.*` and `TcpSocketTest.ItsWindowStaysNarrow*`.
