@@ -10,6 +10,7 @@ from typing import Callable
 
 from bench import frontier, users
 from bench.affinity import side_by_side
+from bench.browsers import benchmark as browsers
 from bench.page_parts import browsing, light_use, newcomers, transfers
 from bench.page_parts.beds import BEDS, Trial
 from bench.report import Figure, parser, report
@@ -94,8 +95,9 @@ def _measure_all(args: Namespace) -> list[Figure]:
         profiles.learned(lab_name(), _options(args, bed))
     results = side_by_side([(PARTS[part].cores, partial(_try_to_measure, args, bed, part))
                             for bed, part in jobs])
-    return [figure for name in args.beds for (bed, _), figures in zip(jobs, results)
-            if bed == name for figure in figures]
+    found = [figure for name in args.beds for (bed, _), figures in zip(jobs, results)
+             if bed == name for figure in figures]
+    return found + (browsers.measure(args) if "browsers" in args.only else [])
 
 
 def main() -> int:
@@ -107,10 +109,12 @@ def main() -> int:
     arguments.add_argument("--newcomers", type=int, default=100, help="to the large catalogue")
     arguments.add_argument("--beds", nargs="+", choices=list(BEDS),
                            default=[name for name, bed in BEDS.items() if not bed.surveyed])
-    arguments.add_argument("--only", nargs="+", choices=list(PARTS), default=list(PARTS))
+    parts = [*PARTS, "browsers"]
+    arguments.add_argument("--only", nargs="+", choices=parts, default=parts)
     arguments.add_argument("--client-flags", default="", help="as in --client-flags='--thrift 1'")
     arguments.add_argument("--frontier", type=Path, metavar="PLOT",
                            help="instead, plot wait against cover for each bed, in a model")
+    browsers.add_arguments(arguments)
     args = arguments.parse_args()
     if args.frontier:
         figures = frontier.draw({bed: _options(args, bed) for bed in args.beds if bed != "large"},

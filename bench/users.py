@@ -39,7 +39,9 @@ def _proc(lab: Lab, client: Host, name: str) -> list[str]:
 
 def wire_bytes(lab: Lab, client: Host) -> int:
     """IP bytes that have crossed the client's link, both ways."""
-    row = next(line for line in _proc(lab, client, "net/dev") if "eth0:" in line)
+    with lab.inside(client):
+        rows = Path("/proc/thread-self/net/dev").read_text().splitlines()
+    row = next(line for line in rows if "eth0:" in line)
     fields = [int(field) for field in row.partition(":")[2].split()]
     return fields[0] + fields[8] - ETHERNET_HEADER * (fields[1] + fields[9])
 

@@ -10,13 +10,13 @@ from typing import Container, Mapping
 
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, control_of, server_name
 from lab.plan import Host, Plan
-from lab.runtime import BIN, SEALED, Lab, run
+from lab.runtime import PROGRAMS, SEALED, Lab, run
 
 METRICS_PORT = 9400
 # What `refractctl relay add` needs to hear of a lab's relay.
 NO_NAT = ("--public-addresses=none", "--nat64-prefixes=none")
 # tests/devices/run.sh names the client of another system here.
-CLIENT = Path(os.environ.get("REFRACT_CLIENT") or BIN / "refract-client")
+CLIENT = Path(os.environ.get("REFRACT_CLIENT") or PROGRAMS / "refract-client")
 
 
 def fleet_file(lab: Lab) -> Path:
@@ -29,7 +29,7 @@ def bundle_file(lab: Lab) -> Path:
 
 def refractctl(lab: Lab, *words: object) -> str:
     """In a network of its own, where it reaches no node."""
-    return run([*SEALED, BIN / "refractctl", "--fleet", fleet_file(lab), *words])
+    return run([*SEALED, PROGRAMS / "refractctl", "--fleet", fleet_file(lab), *words])
 
 
 def client(lab: Lab) -> list[object]:

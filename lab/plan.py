@@ -70,6 +70,7 @@ class Options:
     # to itself. Turn it on for the classifier and for timings. See journal/decisions/tells.md.
     apart: bool = False  # links, relays and the other hosts each get cores of their own
     jitter: bool = True
+    links: tuple[str, ...] = ()  # the clients' in turn, from NAMED_LINKS; by default they are drawn
     product: bool = True  # without it there are no taps, relays or proxies: only visitors
     first_client: int = 0
     here: tuple[str, ...] = ()  # this machine's hosts, if the lab is spread over several
@@ -144,6 +145,9 @@ class Host:
 CENSOR_TO_TAP = Link(5, 0.5)
 TAP_TO_TAP = Link(0.5, 0.05)
 TO_ORIGIN = Link(10, 0.1)
+# Up, then down. The round trips to the origin are 82 and 160 ms.
+NAMED_LINKS = {"good": (Link(26, 1, 0, 10), Link(26, 1, 0, 50)),
+               "poor": (Link(65, 1, 0.02, 1), Link(65, 1, 0.02, 3))}
 
 
 def _server(name: str, network: int, number: int, backplane: str = "") -> Host:
@@ -226,6 +230,8 @@ class Plan:
 
     def access(self, client: Host) -> tuple[Link, Link]:
         """A client's link to the censor: up, then down."""
+        if names := self.options.links:
+            return NAMED_LINKS[names[_index(client) % len(names)]]
         draw = self.random("access", client.name)
         index = _index(client)
         lossy = (index + index // 4) % 2 == 1  # half of the clients of each address family

@@ -17,7 +17,7 @@ from lab import lifecycle, surveyed, traffic
 from lab.capture import Recorder
 from lab.network import server_name
 from lab.plan import Host, Options, Plan
-from lab.runtime import BIN, CACHE, CORES, ROOT, Argv, Lab, in_parallel, locked, run
+from lab.runtime import CACHE, CORES, PROGRAMS, ROOT, Argv, Lab, in_parallel, locked, run
 
 # No lab that is measured uses this seed, so none meets the visits or the links that were learned.
 SEED = -1
@@ -85,7 +85,7 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
 
 
 def learning(site: Host, captures: Iterable[Path], key_logs: Iterable[Path], profile: Path) -> Argv:
-    command: list[object] = [BIN / "refractctl", "profile", "learn"]
+    command: list[object] = [PROGRAMS / "refractctl", "profile", "learn"]
     for flag, paths in (("--capture", captures), ("--keylog", key_logs)):
         command += [word for path in sorted(paths) for word in (flag, path)]
     return [*command, "--host", server_name(site), "--out", profile]
@@ -109,9 +109,9 @@ def probe(lab: Lab, profiles: dict[str, Path], seconds: int) -> None:
     def probe_one(decoy: Host) -> None:
         # The lab's visitors draw their paths by lot, and no page names them.
         public, profile = lab.dir / f"{decoy.name}.paths", profiles[decoy.name]
-        public.write_text(run([BIN / "refractctl", "profile", "show", profile, "--paths"]))
-        lab.output("client0", [BIN / "refractctl", "profile", "probe", profile, "--public", public,
-                               "--address", decoy.ipv4, "--seconds", seconds])
+        public.write_text(run([PROGRAMS / "refractctl", "profile", "show", profile, "--paths"]))
+        lab.output("client0", [PROGRAMS / "refractctl", "profile", "probe", profile, "--public",
+                               public, "--address", decoy.ipv4, "--seconds", seconds])
 
     in_parallel(probe_one, lab.plan.decoys)
 
@@ -171,7 +171,7 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
             shutil.rmtree(stale)
         if missing := tuple(name for name in options.decoys if not (folder / name).exists()):
             _record(lab_name, replace(options, decoys=missing, catalogue=0), visits, folder)
-        version = _digest([BIN / "refractctl"])
+        version = _digest([PROGRAMS / "refractctl"])
         paths = in_parallel(lambda decoy: _kept(decoy, folder / decoy.name, version), plan.decoys)
         probed = _probed(lab_name, options, dict(zip(options.decoys, paths)))
         return probed | _of_catalogue(lab_name, plan, folder, version)

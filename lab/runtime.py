@@ -19,8 +19,11 @@ from lab.plan import Host, Options, Plan
 
 ROOT = Path(__file__).resolve().parent.parent
 BIN = ROOT / "build" / "bin"
+# The checkout whose product runs in the lab. Naming another, built one times it on this one's bed.
+PRODUCT = Path(os.environ.get("REFRACT_PRODUCT") or ROOT).resolve()
+PROGRAMS = PRODUCT / "build" / "bin"
 # The relay as it is shipped takes minutes to build, so only `./run test` and `./run bench` use it.
-RELAY_BIN = ROOT / "build" / "guided" if os.environ.get("REFRACT_GUIDED") else BIN
+RELAY_BIN = PRODUCT / "build" / "guided" if os.environ.get("REFRACT_GUIDED") else PROGRAMS
 CACHE = ROOT / "build" / "lab-cache"
 LABS = Path("/run/refract-lab")
 NAMESPACES = Path("/run/netns")

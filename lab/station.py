@@ -9,7 +9,7 @@ from pathlib import Path
 from lab import fleet, links
 from lab.errors import LabError
 from lab.plan import Host
-from lab.runtime import BIN, RELAY_BIN, Argv, Lab, in_parallel, run
+from lab.runtime import PROGRAMS, RELAY_BIN, Argv, Lab, in_parallel, run
 
 JOB = "daemon"
 PROXY_PORT = 1080
@@ -30,9 +30,9 @@ def _command(lab: Lab, host: Host) -> Argv:
     plan = lab.plan
     node = ["--fleet", fleet.fleet_file(lab), "--name", host.name]
     if host in plan.taps:
-        return [BIN / "refract-tap", *node, "--pin-dir", state_dir(lab, host)]
+        return [PROGRAMS / "refract-tap", *node, "--pin-dir", state_dir(lab, host)]
     if host in plan.relays:
-        folder = BIN.parent / "sanitize" / "bin" if plan.options.slow_relays else RELAY_BIN
+        folder = PROGRAMS.parent / "sanitize" / "bin" if plan.options.slow_relays else RELAY_BIN
         ahead = plan.random("clock", host.name).randrange(1, _MONTH_SECONDS)
         clocks = f"--monotonic={ahead}", f"--boottime={ahead}"
         skew = ["unshare", "--time", *clocks] if plan.options.skewed else []

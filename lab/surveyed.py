@@ -11,7 +11,7 @@ from pathlib import Path
 from lab import lifecycle, network
 from lab.errors import LabError
 from lab.plan import Options
-from lab.runtime import BIN, CACHE, locked
+from lab.runtime import CACHE, PROGRAMS, locked
 from lab.traffic.sites import ALL, LASTING
 
 # Only the waits are shorter than the survey's defaults.
@@ -29,7 +29,7 @@ def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> 
             "passwd: files\nhosts: files\n")
 
         def ctl(*words: object) -> None:
-            lab.run("operator", [BIN / "refractctl", *words], cwd=folder, stdout=sys.stderr)
+            lab.run("operator", [PROGRAMS / "refractctl", *words], cwd=folder, stdout=sys.stderr)
 
         if not folder.exists():
             folder.mkdir()

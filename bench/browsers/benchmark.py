@@ -1,0 +1,109 @@
+"""The part of `bench pages` that real browsers play: its arguments, its tours and its figures."""
+
+import json
+import math
+import tempfile
+from argparse import ArgumentParser, Namespace
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+from bench.affinity import side_by_side
+from bench.browsers import corpus, origin, ways
+from bench.browsers.drivers import BROWSERS
+from bench.browsers.tour import Tour
+from bench.report import Figure
+from bench.users import Line, quantile, seconds
+from lab import profiles
+from lab.plan import NAMED_LINKS
+from lab.runtime import lab_name
+
+_CORES_PER_WAY = 8
+_READING_SECONDS = 5, 10
+# A page takes so long on the poor link that it gets only the first third of the sites.
+_SHARE_OF_SITES = {"good": 1, "poor": 1 / 3}
+_MOST_MEDIAN_RATIO = {"five": 2.7, "surveyed": 3}
+_MOST_P99_RATIO = 3
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    group = parser.add_argument_group("real browsers")
+    for flag, choices in (("--browsers", [*BROWSERS]), ("--links", [*NAMED_LINKS]),
+                          ("--ways", [*ways.WAYS])):
+        group.add_argument(flag, nargs="+", choices=choices, default=choices)
+    group.add_argument("--held-out", action="store_const", dest="part", const="held-out",
+                       default="tuning", help="load the third that nothing may be tuned on")
+    group.add_argument("--sites", type=int, help="load only so many, of two pages each")
+    group.add_argument("--users", type=int, default=4, help="for each browser, link and way")
+    group.add_argument("--record", type=Path, metavar="FILE",
+                       help="keep every request's times, for `bench waterfall` and the model")
+
+
+def _tours(args: Namespace, sites: list[corpus.Site]) -> list[Tour]:
+    """The longest first."""
+    return [Tour(browser, link, share, _READING_SECONDS)
+            for link in sorted(args.links, reverse=True)
+            for user in range(args.users) for browser in args.browsers
+            if (share := sites[:math.ceil(len(sites) * _SHARE_OF_SITES[link])][user::args.users])]
+
+
+def load_time(loads: list[Line], share: float = 0.5) -> float:
+    return quantile([seconds(line) for line in loads], share)
+
+
+def mean(loads: list[Line], key: str) -> float:
+    return sum(float(line[key]) for line in loads) / len(loads) if loads else math.nan
+
+
+def _figures(way: str, link: str, ours: list[Line], direct: list[Line]) -> list[Figure]:
+    def timed(name: str, share: float, most: float | None, *cached: bool) -> Figure:
+        mine, theirs = (load_time([line for line in loads if line["cached"] in cached], share)
+                        for loads in (ours, direct))
+        return Figure(name, mine, "s", theirs, ratio_at_most=most if judged else None)
+
+    judged = way in ways.STATIONS and link == "good" and bool(direct)
+    return [
+        timed("median", 0.5, _MOST_MEDIAN_RATIO.get(way), False, True),
+        timed("median, cold", 0.5, None, False), timed("median, cached", 0.5, None, True),
+        timed("p99", 0.99, _MOST_P99_RATIO, False, True),
+        Figure("wire a page", mean(ours, "wire") / 1e6, "MB", mean(direct, "wire") / 1e6),
+        *[Figure("flows a page", mean(ours, "flows"))] * (way in ways.STATIONS),
+        Figure("failed", sum(not line["ok"] for line in ours), f"of {len(ours)}",
+               sum(not line["ok"] for line in direct), at_most=0)]
+
+
+def cells(record: Line, way: str) -> dict[tuple[str, str], list[Line]]:
+    """A way's loads, by browser and link."""
+    found: dict[tuple[str, str], list[Line]] = {}
+    for line in record["ways"].get(way, {}).get("loads", []):
+        found.setdefault((line["browser"], line["link"]), []).append(line)
+    return dict(sorted(found.items()))
+
+
+def figures(record: Line) -> list[Figure]:
+    direct, found = cells(record, "direct"), []
+    for way, result in record["ways"].items():
+        for (browser, link), loads in cells(record, way).items() if way != "direct" else ():
+            found += [replace(each, name=f"{browser}, {way}, {link} link: {each.name}")
+                      for each in _figures(way, link, loads, direct.get((browser, link), []))]
+        found += [Figure(f"browsers, {way}: cores {what}", 100 * result[what], "%")
+                  for what in ("busy", "stolen")]
+    return found
+
+
+def measure(args: Namespace) -> list[Figure]:
+    sites = corpus.sites(args.seed, args.part, args.sites)
+    tours = _tours(args, sites)
+    labs = {way: ways.options(way, args.seed, tours, args.client_flags.split())
+            for way in args.ways}
+    for way in labs.keys() & ways.STATIONS:
+        profiles.learned(lab_name(), labs[way])
+    with tempfile.TemporaryDirectory() as folder:
+        origin.write(Path(folder), sites, args.seed)
+        results = side_by_side([
+            (_CORES_PER_WAY, partial(ways.measure, way, options, Path(folder), tours))
+            for way, options in labs.items()])
+    record = {"seed": args.seed, "part": args.part, "ways": dict(zip(labs, results))}
+    if args.record:
+        args.record.write_text(json.dumps(record))
+    return figures(record)

@@ -1,0 +1,87 @@
+"""The ways to the corpus. Each has a lab of its own, in which all tours are made side by side."""
+
+import os
+import secrets
+import sys
+import time
+from contextlib import nullcontext
+from dataclasses import replace
+from pathlib import Path
+from typing import Sequence
+
+from bench import users
+from bench.browsers import origin
+from bench.browsers.tour import Tour, walk
+from bench.users import Line
+from lab import censor, links, session, station
+from lab.plan import Host, Options
+from lab.runtime import CORES, Lab, in_parallel
+from lab.wiring import INTERNET
+
+_BARE = Options(product=False, decoys=("news",))
+STATIONS = {"five": Options(persona="chromium", visits=120), "surveyed": Options(surveyed=True)}
+WAYS = {**STATIONS, "direct": _BARE, "shadowsocks": _BARE}
+_USERS_PER_CORE = 2
+_SECONDS_BETWEEN_STARTS = 1.5
+_SHADOWSOCKS_PORT = 8388
+
+
+def _start_shadowsocks(lab: Lab) -> None:
+    """Its server stands beside the origin, which is the best place for it."""
+    server = lab.plan.origin
+    both = ["-p", _SHADOWSOCKS_PORT, "-k", secrets.token_hex(), "-m", "chacha20-ietf-poly1305",
+            "--no-delay", "-t", 600]
+    lab.spawn(server, "shadowsocks", ["ss-server", "-s", server.ipv4, "-s", server.ipv6, *both])
+    lab.wait_for(server, "shadowsocks", lambda: lab.listening(server, _SHADOWSOCKS_PORT))
+    for client in lab.plan.clients:
+        lab.spawn(client, "shadowsocks", ["ss-local", "-l", station.PROXY_PORT, *both,
+                                          "-s", server.ipv4 if client.ipv4 else server.ipv6])
+        lab.wait_for(client, "shadowsocks", lambda: lab.listening(client, station.PROXY_PORT))
+
+
+def _settle(lab: Lab, client: Host) -> None:
+    """A new client first fetches its decoys' profiles, once for good."""
+    users.act(lab, client, ["download", "--bytes", 300_000])
+    users.wait_for_rest(lab, client)
+
+
+def _ticks() -> list[int]:
+    """Of this process's cores: all, idle, and withheld by the machine's host."""
+    mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [list(map(int, row.split()[1:9])) for row in Path("/proc/stat").read_text().splitlines()
+            if row.split()[0] in mine]
+    sums = [sum(column) for column in zip(*rows)]
+    return [sum(sums), sums[3] + sums[4], sums[7]]
+
+
+def options(way: str, seed: int, tours: Sequence[Tour], client_flags: Sequence[str]) -> Options:
+    return replace(WAYS[way], seed=seed, clients=len(tours), client_flags=tuple(client_flags),
+                   links=tuple(tour.link for tour in tours))
+
+
+def measure(way: str, wanted: Options, folder: Path, tours: Sequence[Tour]) -> Line:
+    """The loads, and how busy the cores were meanwhile. `folder` has the corpus's files."""
+    at_once = _USERS_PER_CORE * CORES
+    with session.running(way, wanted) as lab:
+        def one(number: int) -> list[Line]:
+            client = lab.plan.clients[number]
+            time.sleep(_SECONDS_BETWEEN_STARTS * number * (number < at_once))
+            return walk(lab, client, folder, tours[number], proxied=way != "direct")
+
+        origin.serve(lab, folder, list({site.name: site for tour in tours
+                                        for site in tour.sites}.values()))
+        with nullcontext() if way in STATIONS else censor.lifted(lab):
+            if way in STATIONS:
+                in_parallel(lambda client: _settle(lab, client), lab.plan.clients)
+            elif way == "shadowsocks":
+                _start_shadowsocks(lab)
+            began, before = time.monotonic(), _ticks()
+            walks = in_parallel(one, range(len(tours)), threads=at_once)
+        total, idle, stolen = (after - earlier for after, earlier in zip(_ticks(), before))
+        late = links.counters(lab, INTERNET)["late_us_p99"]
+    loads = [line for lines in walks for line in lines]
+    print(f"browsers, {way}: {len(loads)} loads in {time.monotonic() - began:.0f} s on {CORES}"
+          f" cores, links late by under {late} us at p99",
+          *(f"\n  {line['browser']}, {line['link']} link, {line['page']}: {line['error']}"
+            for line in loads if not line["ok"]), file=sys.stderr)
+    return {"loads": loads, "busy": 1 - idle / total, "stolen": stolen / total}
