@@ -34,6 +34,13 @@ def test_each_browser_gets_the_documented_settings(launch, tmp_path, words, port
         re.findall(r"^user_pref\(.*", guide, re.M)
 
 
+def test_the_users_disabled_features_join_the_launchers(launch):
+    words = launch("chromium", "--disable-features=A", "a page", "-disable-features=B").stdout
+    assert re.findall(".*disable-features.*", words) == \
+        ["--disable-features=MediaRouter,WebRtcHideLocalIpsWithMdns,A,B"]
+    assert words.splitlines()[-1] == "a page"
+
+
 def test_a_stored_profile_is_named_and_left_alone(launch, tmp_path):
     stored = tmp_path / "my home/.local/share/refract/firefox"
     stored.mkdir(parents=True)
