@@ -9,7 +9,6 @@
 #include "io/client/service.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
-#include "known_bug.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -248,7 +247,13 @@ TEST(Spending, TodaysCountOutlastsARestartOnTheSecondWrongDate) {
   Spending restarted(spending.store(), 100);
   restarted.update("2027-01-20", 0);
   restarted.update("2027-02-10", 0);
-  KNOWN_BUG(1724, { EXPECT_EQ(restarted.allowance(), 0); });
+  EXPECT_EQ(restarted.allowance(), 0);
+}
+
+TEST(Spending, StoresNoEarlierDayWithoutACap) {
+  Spending spending("2027-02-10 100\n", std::nullopt);
+  spending.update("2027-02-11", 5);
+  EXPECT_EQ(spending.store(), "2027-02-11 5\n");
 }
 
 TEST(Spending, ItsAllowanceStaysWhereTheCapWasReached) {

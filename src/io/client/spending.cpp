@@ -10,13 +10,21 @@ namespace {
 
 // The next line comes when the day's bytes have grown by this much, or by a quarter.
 constexpr uint64_t kLogStep = 10'000'000;
-constexpr size_t kMostDays = 64;
+constexpr size_t kMostDays = 8;
 
 }  // namespace
 
 Spending::Spending(std::string_view stored, std::optional<uint64_t> daily_cap) : cap_(daily_cap) {
-  std::istringstream{std::string(stored)} >> day_ >> today_ >> set_back_from_;
-  by_day_[day_] = by_day_[set_back_from_] = today_;
+  const size_t first_line = std::min(stored.find('\n'), stored.size());
+  std::istringstream{std::string(stored.substr(0, first_line))} >> day_ >> today_ >> set_back_from_;
+  std::istringstream others{std::string(stored.substr(first_line))};
+  std::string day;
+  for (uint64_t bytes = 0; by_day_.size() < kMostDays && others >> day >> bytes;) {
+    by_day_[day] = bytes;
+  }
+  by_day_[day_] = today_;
+  by_day_.emplace(set_back_from_, today_);
+  by_day_.erase("");
 }
 
 void Spending::update(const std::string& today, uint64_t spent) {
@@ -31,7 +39,7 @@ void Spending::update(const std::string& today, uint64_t spent) {
   }
   today_ = std::max(today_, by_day_[today]) + spent - std::exchange(run_, spent);
   by_day_[today] = today_;
-  if (by_day_.size() > kMostDays) {
+  while (by_day_.size() > kMostDays) {
     by_day_.erase(by_day_.begin());
   }
   if (std::exchange(was_capped_, is_capped()) != is_capped()) {
@@ -58,8 +66,12 @@ std::string Spending::describe() const {
 }
 
 std::string Spending::store() const {
-  return fmt::format("{} {}{}{}\n", day_, today_, set_back_from_.empty() ? "" : " ",
-                     set_back_from_);
+  std::string text =
+      fmt::format("{} {}{}{}\n", day_, today_, set_back_from_.empty() ? "" : " ", set_back_from_);
+  for (const auto& [day, bytes] : by_day_) {
+    text += cap_ && day != day_ ? fmt::format("{} {}\n", day, bytes) : "";
+  }
+  return text;
 }
 
 std::string local_date() { return fmt::format("{:%F}", fmt::localtime(std::time(nullptr))); }

@@ -19,7 +19,8 @@ class Spending {
   [[nodiscard]] uint64_t allowance() const;
 
   [[nodiscard]] std::string describe() const;
-  // One line: the date, the bytes, and any date that the clock was set back from.
+  // A line with the date, the bytes, and any date that the clock was set back from. Other dates'
+  // counts follow only under a cap, since they show when the client was used.
   [[nodiscard]] std::string store() const;
 
  private:
@@ -30,7 +31,7 @@ class Spending {
   // A later date that the clock has shown. No day passes as it is set back, or right again.
   std::string set_back_from_;
   uint64_t today_ = 0;
-  // Of the dates that this run has seen, since the clock may come back to any.
+  // Of the latest dates that it has seen, since the clock may come back to any.
   std::map<std::string, uint64_t> by_day_;
   uint64_t run_ = 0;
   uint64_t logged_ = 0;

@@ -224,8 +224,8 @@ void StateFolder::save(Note note, std::string_view content) const {
     std::filesystem::remove(spare_of(own));
   } catch (const std::exception&) {
     if (note == Note::kSpent) {
-      // One line fits the block that the file has, even on a full disk.
-      std::fstream(latest_of(own), std::ios::in | std::ios::out) << fmt::format("{:64}", content);
+      // Its few lines fit the block that the file has, even on a full disk.
+      std::fstream(latest_of(own), std::ios::in | std::ios::out) << fmt::format("{:512}", content);
     }
     write_file(spare_of(own), content, Access::kPrivate);
     throw;
