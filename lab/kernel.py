@@ -29,6 +29,7 @@ def need_ipsec_policies() -> None:
 
 
 def need_packet_copies() -> None:
+    _need("NFT_DUP_IPV4", "nft", "table ip t { chain c { dup to 127.0.0.1; }; }")
     _need("NFT_DUP_IPV6", "nft", "table ip6 t { chain c { dup to ::1; }; }")
 
 

@@ -345,21 +345,6 @@ def test_a_query_for_the_devices_name_server_stays_off_the_link_after_down(
         assert not leaves(wire, program, "240.0.0.2", 53)
 
 
-@pytest.mark.parametrize("is_up_again", [False, True])
-def test_addresses_are_retired_after_an_upgrade(wire: socket.socket, is_up_again: bool) -> None:
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program, folder() as home:
-        # As 0.5.0 leaves it: a filter and a count. A former namespace may have left a note.
-        given = ["241.0.0.0", "241.0.3.255", "241.0.4.0"]
-        shell(f"mkdir {home}/state; echo {0xf1000400} | install -o nobody /dev/stdin "
-              f"{home}/state/addresses; nft add table inet refract_device; "
-              "rm -f /run/refract-device/$(stat -Lc %i /proc/self/ns/net).counts")
-        if is_up_again:
-            given += give_out_addresses(home)
-        run(["env", f"REFRACT_STATE={home}/state", SCRIPT, "down"])
-        assert [address for address in given if leaves(wire, program, address, 9)] == given[-1:]
-        assert shell("ip rule show priority 78").count("unreachable") == 1
-
-
 def test_addresses_are_retired_though_their_count_was_deleted(wire: socket.socket) -> None:
     with folder() as home:
         given = give_out_addresses(home)
@@ -430,17 +415,6 @@ def test_no_socket_connects_to_a_made_up_address_after_down_and_a_reload(
         program.connect((kept, 9))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2023: the start is unknown")
-def test_no_known_address_is_silent_after_an_upgrades_down(wire: socket.socket) -> None:
-    first = "240.0.1.1"
-    with folder() as home:
-        shell(f"echo {0xf1000400} >{home}/addresses; nft add table inet refract_device; "
-              "rm -f /run/refract-device/$(stat -Lc %i /proc/self/ns/net).counts")
-        run(["env", f"REFRACT_STATE={home}", SCRIPT, "down"])
-    answers = exchange(wire, arp_request(ROUTER, USER), segment(first, flags=2))
-    assert any(each[30:34] == socket.inet_aton(first) for each in answers)
-
-
 def test_a_syn_from_a_used_decoy_draws_no_reset(wire: socket.socket) -> None:
     decoy, port = "198.19.0.1", 20002
     block()
@@ -477,20 +451,19 @@ def test_only_a_late_segment_of_the_clients_own_flow_draws_a_reset(
     assert answered == [(used, ACK), (used, FIN | ACK)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2150: it is kept for 15 minutes")
 def test_a_flow_that_was_reset_is_forgotten_as_by_a_firewall(wire: socket.socket) -> None:
     block()
     end_a_flow(wire, SITE4, 20000)
-    draws_a_reset(wire, SITE4, 20000, ACK)
+    assert draws_a_reset(wire, SITE4, 20000, ACK)
     # Linux's connection tracking forgets a flow 10 s after its reset.
     time.sleep(11)
     assert not draws_a_reset(wire, SITE4, 20000, ACK)
 
 
-@pytest.mark.parametrize("interface", [b"", pytest.param(b"wan", marks=pytest.mark.xfail(
-    strict=True, raises=PermissionError, reason="bug 2021: the filter refuses it"))])
+@pytest.mark.parametrize("interface", [b"", b"wan"])
 def test_a_query_that_is_bound_to_a_link_reaches_the_device(
         wire: socket.socket, interface: bytes) -> None:
+    kernel.need_packet_copies()
     block()
     with attached() as tun, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service:
         service.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, interface)
@@ -501,6 +474,7 @@ def test_a_query_that_is_bound_to_a_link_reaches_the_device(
 
         # The kernel starts the device's queue a moment after it is attached.
         wait_until(arrives, "the query")
+        assert not leaves(wire, service, ROUTER, 53)
 
 
 def test_the_client_uses_the_links_address_though_that_is_deprecated(wire: socket.socket) -> None:

@@ -12,4 +12,4 @@ NAT would have needed a listener in the client on every link, and connection tra
 
 **Cost.** It needs `CONFIG_NFT_DUP_IPV6`; without that, `up` gives its old advice. If two links share one link-local address, only one is served.
 
-**Test.** `test_a_query_to_a_link_local_name_server_is_answered`, by UDP and TCP. `test_no_query_reaches_a_link_local_name_server` guards the new way.
+**Test.** `test_a_query_that_is_bound_to_its_link_is_answered`, by UDP and TCP. `test_no_query_reaches_a_link_local_name_server` guards the new way.

@@ -11,6 +11,6 @@ To drop SYNs as they come in would have left the same probe by an ACK to any por
 
 **Cost.** An entry for each connection, so the bound is now a million: 1,165 new connections a second. Beyond it, only ownerless last packets are lost.
 So are those of flows that closed just before the filter was replaced, and of one flow in some four billion, whose last sequence number is 0.
-An ACK to the very port of a flow still draws a reset: [bug 2150](../open/2150-an-ended-flow-draws-resets-for-15-minutes.md).
+An ACK to the very port of a flow still draws a reset: [bug 2150](2150-an-ended-flow-draws-resets-for-15-minutes.md).
 
 **Tests.** `test_a_syn_from_a_used_decoy_draws_no_reset`, `test_only_a_late_segment_of_the_clients_own_flow_draws_a_reset`.

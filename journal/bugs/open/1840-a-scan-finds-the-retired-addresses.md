@@ -5,4 +5,6 @@
 **Cause.** A service's answer from a second port, and the datagram of a program that has kept the address, can be the same bytes from the same kind of socket. So one of the two adversaries must win.
 We chose to give nothing to the censor who only watches. A filter could let the kernel's own answers pass, but goes with a firewall's reload, which was bug 1121.
 
+**No fix is possible.** Scattering the addresses gains nothing: 1,024 among 2^27 are met within the same 131,072 packets. To retire only those that were really used would shrink the gap, but not close it.
+
 **Test,** expected to fail: `test_a_neighbour_who_hits_a_given_address_is_answered_after_down`.

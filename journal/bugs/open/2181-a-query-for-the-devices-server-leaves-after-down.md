@@ -19,4 +19,6 @@ Each stops the query, and brings back a form of bug 1327: one packet from a know
 No rule on addresses and ports can do better, since the query and the answer from a second port are the same call on the same kind of socket, as in [bug 1840](1840-a-scan-finds-the-retired-addresses.md).
 The last rule would expose every machine with such a service. The leak takes a program that was given the address by hand, or by an `/etc/resolv.conf` that was changed back before `down`.
 
+A lead that narrows it: give systemd-resolved a random address from the retired range as its server. It was not built, since the lab has no systemd to try it with.
+
 **Test,** expected to fail: `test_a_query_for_the_devices_name_server_stays_off_the_link_after_down`.

@@ -1,4 +1,4 @@
-# Bug 2150: an ACK to an ended flow draws a reset for 15 minutes (open)
+# Bug 2150: an ACK to an ended flow draws a reset for 15 minutes
 
 **Found by** a developer (a model), as what remains of [bug 2022](../fixed/2022-a-syn-from-a-decoy-draws-a-reset.md).
 
@@ -7,6 +7,8 @@ That shows the mode to whoever saw the flow and can send to the machine, or trie
 
 **Cause.** The filter cannot tell that ACK from a decoy's late segment, which a browser's machine would reset.
 
-**Not fixed.** No fix was tried. Connection tracking [lost before](../../decisions/whole-device.md), since it forgets a flow before some decoys send their FIN. A shorter time has the same fault.
+**Fix.** The filter forgets a flow as Linux's firewall does: 2 minutes after its last packet, or 10 s after a reset from either end. Any packet of the client's own socket notes it anew, so an idle open flow loses nothing.
 
-**Test,** expected to fail: `test_a_flow_that_was_reset_is_forgotten_as_by_a_firewall`.
+**Cost.** A decoy's FIN that comes over 2 minutes after the client's draws no reset. We had avoided that, but the machine already acts as one behind a firewall, and there it draws none either.
+
+**Test.** `test_a_flow_that_was_reset_is_forgotten_as_by_a_firewall`.
