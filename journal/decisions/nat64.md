@@ -12,4 +12,6 @@ so on such a network the client said `no network` unless a decoy had IPv6, while
 | Ask for `ipv4only.arpa` at every start (RFC 7050) | A query that most users never need, at a moment that marks the start. Not built. |
 | **Ask for it only when IPv4 has no route and no station is reached** | Nothing changes for anyone whose client works. |
 
+An answer, or a denial, [ends the queries](../bugs/fixed/1125-the-search-for-a-nat64-repeats.md) on that network.
+
 The price: a user whose IPv6 decoys work never gets the IPv4 ones. A resolver that lies about the prefix can only send flows astray, which its network could do anyway; the decoy's certificate is still checked.

@@ -42,7 +42,7 @@ Other record types get "not implemented". An empty answer would be wrong, and to
 
 The client is known by its account. A closed socket's last packets have no owner: in the trial, routing by account alone sent 14 and 9 of them into the device, so routes go by source address too.
 The trial's filter passed every ownerless packet, which could include those of connections that other programs had closed earlier. Now they pass only to an address and port that the client has used
-in the last 15 minutes. A connection mark would do the same, but conntrack forgets a closed flow before some decoys send their FIN.
+in the last 15 minutes, which [later became 2](../bugs/fixed/2150-an-ended-flow-draws-resets-for-15-minutes.md). A connection mark would do the same, but conntrack forgets a closed flow before some decoys send their FIN.
 
 ## Direct sites
 

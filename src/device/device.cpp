@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kPauseAfterLoss = 900ms;
+// Of one association. A relay keeps no more peers.
+constexpr size_t kMostNames = 256;
 
 // Nobody expects an error for a multicast, and it is no business of a relay's.
 bool is_between_hosts(const auto& packet) {
@@ -23,7 +25,7 @@ bool is_for_a_lease(const UdpPacket& datagram) {
 // another one would see who asks through a relay. The systems' own time servers have names.
 bool may_obey_a_lease(const Endpoint& server) {
   constexpr uint16_t kNtpPort = 123;
-  return server.port == kNtpPort && !is_made_up(server.address) && !is_local(server.address);
+  return server.port == kNtpPort && !is_made_up(server.address);
 }
 
 }  // namespace
@@ -55,29 +57,39 @@ void Device::handle_syn(const tcp::Segment& syn, Instant now) {
 
 bool Device::carry(const UdpPacket& datagram, Instant now) {
   if (datagram.destination.port == kDnsPort) {
-    host_.note_query(datagram.payload, datagram.source.address, datagram.destination.address);
-    const Bytes answer = answer_query(datagram.payload, names_, rules_, host_.search_list());
+    // A refusal makes the service try its other servers, which the client so learns too.
+    const Bytes answer =
+        host_.note_query(datagram.payload, datagram.source.address, datagram.destination.address)
+            ? refuse_query(datagram.payload)
+            : answer_query(datagram.payload, names_, rules_, host_.search_list());
     if (!answer.empty()) {
       host_.write(UdpPacket{datagram.destination, datagram.source, answer}.encode());
     }
     return !answer.empty();
   }
-  const auto peer = destination_at(datagram.destination);
+  auto peer = destination_at(datagram.destination);
   if (!peer || !rules_.admits(Entrance::kMain, peer->host) || is_for_a_lease(datagram) ||
       may_obey_a_lease(datagram.destination) || client::check_datagram(datagram.payload)) {
     return false;
   }
-  Association& association = association_for(datagram.source, rules_.covers(peer->host));
+  Association& association = association_for(datagram.source);
   if (association.stream) {
     association.expires = now + kAssociationLife;
+    if (const IpAddress& address = datagram.destination.address; is_made_up(address)) {
+      if (association.sent_to.size() == kMostNames && !association.sent_to.contains(peer->host)) {
+        association.sent_to.clear();
+      }
+      association.sent_to[peer->host] = address;
+      peer->host = names_.spelling_for_datagram(address);
+    }
     host_.send_datagram(*association.stream, *peer, datagram.payload);
   }
   return association.stream.has_value();
 }
 
-Device::Association& Device::association_for(const Endpoint& program, bool is_direct) {
+Device::Association& Device::association_for(const Endpoint& program) {
   for (Association& known : associations_) {
-    if (known.program == program && known.is_direct == is_direct) {
+    if (known.program == program) {
       return known;
     }
   }
@@ -87,7 +99,7 @@ Device::Association& Device::association_for(const Endpoint& program, bool is_di
     close(*quietest);
     associations_.erase(quietest);
   }
-  associations_.push_back({program, is_direct, host_.open_association(is_direct)});
+  associations_.push_back({program, host_.open(tunnel::Destination::association())});
   return associations_.back();
 }
 
@@ -121,9 +133,12 @@ void Device::handle_ending(StreamId id, tunnel::Ending ending, Instant now) {
 void Device::handle_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload,
                              Instant now) {
   const auto found = std::ranges::find(associations_, std::optional(id), &Association::stream);
-  const auto literal = IpAddress::parse(peer.host);
-  const auto from = literal ? literal : names_.address_of(peer.host);
-  if (found != associations_.end() && from && from->is_v4() == found->program.address.is_v4()) {
+  if (found == associations_.end()) {
+    return;
+  }
+  const auto named = found->sent_to.find(plain_name(peer.host).value_or(""));
+  const auto from = named != found->sent_to.end() ? named->second : IpAddress::parse(peer.host);
+  if (from && from->is_v4() == found->program.address.is_v4()) {
     found->expires = now + kAssociationLife;
     host_.write(UdpPacket{{*from, peer.port}, found->program, payload}.encode());
   }

@@ -36,19 +36,20 @@ class Device {
   [[nodiscard]] Instant next_timer() const { return next_sweep_; }
 
  private:
-  // For one UDP socket of a program, and either its direct peers or all its others.
+  // For one UDP socket of a program.
   struct Association {
     Endpoint program;
-    bool is_direct = false;
     // Nothing if it has failed. Datagrams are then refused until it expires.
     std::optional<StreamId> stream;
     Instant expires;
+    // A name may have several addresses. Its answers come from the one that was last sent to.
+    std::map<std::string, IpAddress> sent_to;
   };
 
   void handle_syn(const tcp::Segment& syn, Instant now);
   // Returns false if it is refused.
   bool carry(const UdpPacket& datagram, Instant now);
-  Association& association_for(const Endpoint& program, bool is_direct);
+  Association& association_for(const Endpoint& program);
   void close(const Association& association);
   std::optional<tunnel::Destination> destination_at(const Endpoint& target);
 

@@ -6,13 +6,19 @@ namespace refract::device {
 namespace {
 
 constexpr size_t kHeaderSize = 12, kLongestName = 254, kLongestLabel = 63;
-constexpr uint16_t kIsAnswer = 0x8000, kOpcode = 0x7800, kWantsRecursion = 0x100, kRecurses = 0x80;
+constexpr uint16_t kIsAnswer = 0x8000, kOpcode = 0x7800, kTruncated = 0x200,
+                   kWantsRecursion = 0x100, kRecurses = 0x80;
 constexpr uint16_t kInternet = 1, kA = 1, kAaaa = 28, kSvcb = 64, kHttps = 65;
 constexpr uint16_t kNameInQuestion = 0xc000 | kHeaderSize;
-// In seconds. An address is of no use once the client has restarted.
-constexpr uint32_t kTimeToLive = 1;
 
-enum Code : uint8_t { kFine = 0, kMalformed = 1, kFailed = 2, kNoSuchName = 3, kUnsupported = 4 };
+enum Code : uint8_t {
+  kFine = 0,
+  kMalformed = 1,
+  kFailed = 2,
+  kNoSuchName = 3,
+  kUnsupported = 4,
+  kRefused = 5
+};
 
 // No relay can reach these, so none should hear of them. The last tells Firefox to leave its own
 // DNS off.
@@ -70,7 +76,11 @@ Bytes answer_query(ByteView query, Names& names, const DirectRules& rules,
       out.bytes(query.first(query.size() - in.remaining()).subspan(kHeaderSize));
     }
     if (address) {
-      out.u16(kNameInQuestion).u16(kA).u16(kInternet).u32(kTimeToLive).prefixed(2, address->raw());
+      out.u16(kNameInQuestion)
+          .u16(kA)
+          .u16(kInternet)
+          .u32(Names::kTimeToLive / 1s)
+          .prefixed(2, address->raw());
     }
     return out.take();
   };
@@ -90,6 +100,18 @@ Bytes answer_query(ByteView query, Names& names, const DirectRules& rules,
   // To deny other records would be a wrong answer: without an MX, mail goes to another host.
   return reply(type == kAaaa || type == kSvcb || type == kHttps ? kFine : kUnsupported);
 }
+
+Bytes refuse_query(ByteView query) {
+  Reader in(query);
+  const uint16_t id = in.u16(), flags = in.u16();
+  return Writer()
+      .u16(id)
+      .u16(kIsAnswer | kRecurses | (flags & kWantsRecursion) | kRefused)
+      .bytes(in.rest())
+      .take();
+}
+
+bool is_truncated(ByteView answer) { return (Reader(answer).u32() & kTruncated) != 0; }
 
 std::optional<std::string> asked_name(ByteView query) {
   Reader in(query);

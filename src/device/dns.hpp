@@ -11,7 +11,10 @@ inline constexpr uint16_t kDnsPort = 53;
 // name. Empty if `query` is no query.
 Bytes answer_query(ByteView query, Names& names, const DirectRules& rules,
                    const SearchList& search);
+Bytes refuse_query(ByteView query);
 
+// The answer did not fit a datagram.
+bool is_truncated(ByteView answer);
 // The plain_name() that a query asks about.
 std::optional<std::string> asked_name(ByteView query);
 Bytes make_query(uint16_t id, const std::string& plain_name, bool for_ipv6);

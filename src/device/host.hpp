@@ -15,12 +15,10 @@ class Host {
   // An IP packet for the kernel.
   virtual void write(ByteView packet) = 0;
   virtual StreamId open(const tunnel::Destination& destination) = 0;
-  // One for direct peers needs no tunnel.
-  virtual StreamId open_association(bool is_direct) = 0;
   virtual void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload) = 0;
   virtual void close(StreamId id) = 0;
-  // Before a datagram for port 53 is answered.
-  virtual void note_query(ByteView query, const IpAddress& asker, const IpAddress& server) = 0;
+  // Whether a datagram for port 53 is the client's own lookup, which a DNS service has passed on.
+  virtual bool note_query(ByteView query, const IpAddress& asker, const IpAddress& server) = 0;
   // As it is now: it changes with the network.
   virtual const SearchList& search_list() = 0;
 };

@@ -1,5 +1,9 @@
 #include "device/names.hpp"
 
+#include <absl/strings/ascii.h>
+
+#include <utility>
+
 namespace refract::device {
 
 void Names::pass_time(Instant now) {
@@ -8,9 +12,16 @@ void Names::pass_time(Instant now) {
 }
 
 std::optional<IpAddress> Names::assign(const std::string& name) {
-  if (const auto known = address_of(name)) {
-    return known;
+  const auto found = by_name_.find(name);
+  if (found == by_name_.end()) {
+    return add(name, 0);
   }
+  const Entry& known = use(found->second);
+  const bool is_due = known.has_had_datagram && saved_until_ >= known.given + kTimeToLive;
+  return is_due ? add(name, known.renewals + 1).value_or(known.address) : known.address;
+}
+
+std::optional<IpAddress> Names::add(const std::string& name, uint32_t renewals) {
   if (next_ >= kFirstRationed) {
     if (saved_ < kRationTime) {
       return std::nullopt;
@@ -24,11 +35,16 @@ std::optional<IpAddress> Names::assign(const std::string& name) {
     reserved_ += kReservedAtOnce;
   }
   if (entries_.size() == kMost) {
-    by_name_.erase(entries_.front().name);
+    if (const auto newest = by_name_.find(entries_.front().name);
+        newest != by_name_.end() && newest->second == entries_.begin()) {
+      by_name_.erase(newest);
+    }
     by_address_.erase(entries_.front().address);
     entries_.pop_front();
   }
-  const auto place = entries_.insert(entries_.end(), {name, address_from(next_++)});
+  const auto place = entries_.insert(
+      entries_.end(), {name, address_from(next_++), saved_until_.value_or(Instant()), renewals});
+  by_name_.erase(name);
   by_name_[place->name] = by_address_[place->address] = place;
   return place->address;
 }
@@ -41,6 +57,19 @@ std::optional<IpAddress> Names::address_of(const std::string& name) {
 std::optional<std::string> Names::name_at(const IpAddress& address) {
   const auto found = by_address_.find(address);
   return found == by_address_.end() ? std::nullopt : std::optional(use(found->second).name);
+}
+
+std::string Names::spelling_for_datagram(const IpAddress& address) {
+  Entry& entry = *by_address_.at(address);
+  entry.has_had_datagram = true;
+  std::string spelling = entry.name;
+  uint32_t bits = entry.renewals;
+  for (char& letter : spelling) {
+    if (absl::ascii_isalpha(letter) && std::exchange(bits, bits / 2) % 2 == 1) {
+      letter = absl::ascii_toupper(letter);
+    }
+  }
+  return spelling;
 }
 
 const Names::Entry& Names::use(Place place) {

@@ -14,9 +14,16 @@ namespace refract::device {
 // Addresses are counted out, and none is given twice, even over a restart. So one that a program
 // has kept means its own name or nothing. Only the count is stored, never a name.
 // The last quarter is rationed, so that a page which invents names needs a year to use it up.
+//
+// A program that looks a name up again must reach what the name means now, while a call that has
+// kept its address stays with its server. So once datagrams have gone to a name's address, its next
+// lookup gets a new one. Each has its own spelling in capitals and small letters, and a relay looks
+// a name up afresh when a socket changes the spelling.
 class Names {
  public:
   static constexpr size_t kMost = 65536;
+  // For how long a program may take an answer to be current.
+  static constexpr Duration kTimeToLive = 1s;
   static constexpr uint32_t kReservedAtOnce = 1024;
   // Stores the `first` of the next run, and returns whether that is safely done.
   using Reserve = std::function<bool(uint32_t)>;
@@ -29,6 +36,8 @@ class Names {
   std::optional<IpAddress> assign(const std::string& name);
   std::optional<IpAddress> address_of(const std::string& name);
   std::optional<std::string> name_at(const IpAddress& address);
+  // The address must have a name.
+  std::string spelling_for_datagram(const IpAddress& address);
 
  private:
   static constexpr uint32_t kFirstRationed = kEndOfNames - (1 << 25);
@@ -37,9 +46,14 @@ class Names {
   struct Entry {
     std::string name;
     IpAddress address;
+    Instant given;
+    // How many addresses the name has had before.
+    uint32_t renewals = 0;
+    bool has_had_datagram = false;
   };
   using Place = std::list<Entry>::iterator;
 
+  std::optional<IpAddress> add(const std::string& name, uint32_t renewals);
   const Entry& use(Place place);
 
   uint32_t next_;
@@ -50,6 +64,7 @@ class Names {
   std::optional<Instant> saved_until_;
   // The one that was used last comes last.
   std::list<Entry> entries_;
+  // Each name's newest.
   std::map<std::string_view, Place> by_name_;
   std::map<IpAddress, Place> by_address_;
 };

@@ -5,6 +5,7 @@
 
 #include "device/addresses.hpp"
 #include "wire/error.hpp"
+#include "wire/visible_text.hpp"
 
 namespace refract::device {
 namespace {
@@ -53,7 +54,7 @@ void DirectRules::add(std::string_view rule) {
 }
 
 void DirectRules::add_lines(std::string_view text) {
-  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  const std::vector<std::string> lines = absl::StrSplit(visible_text(text), '\n');
   for (size_t at = 0; at < lines.size(); ++at) {
     const std::string rule(absl::StripAsciiWhitespace(lines[at].substr(0, lines[at].find('#'))));
     try {
@@ -83,17 +84,6 @@ bool DirectRules::covers(std::string_view host) const {
     rest.remove_prefix(dot + 1);
   }
   return true;
-}
-
-bool DirectRules::admits(Entrance entrance, std::string_view host) const {
-  if (entrance == Entrance::kForDirectSites) {
-    return covers(host);
-  }
-  if (!covers(host)) {
-    return true;
-  }
-  const auto address = IpAddress::parse(host);
-  return address && is_local(*address);
 }
 
 bool DirectRules::may_lead_to(const IpAddress& address) const {

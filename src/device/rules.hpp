@@ -26,8 +26,9 @@ class DirectRules {
   [[nodiscard]] size_t size() const { return names_.size() + prefixes_.size(); }
   // `host` is a name, or an address as text.
   [[nodiscard]] bool covers(std::string_view host) const;
-  // Only a private address that has a rule, such as a printer's, is served at both.
-  [[nodiscard]] bool admits(Entrance entrance, std::string_view host) const;
+  [[nodiscard]] bool admits(Entrance entrance, std::string_view host) const {
+    return covers(host) == (entrance == Entrance::kForDirectSites);
+  }
   // Whether a covered host may be dialled there. The local network's DNS gave the address, so a
   // local one needs a rule of its own.
   [[nodiscard]] bool may_lead_to(const IpAddress& address) const;

@@ -1,5 +1,8 @@
 #include "tunnel/peer_table.hpp"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <bitset>
 
 #include "tunnel/datagrams.hpp"
@@ -33,7 +36,8 @@ size_t trace_of(const Endpoint& endpoint, size_t socket) {
 
 // An address as text names no other than itself, so all of those count as one name.
 size_t hash_of(const Destination& named) {
-  return IpAddress::parse(named.host) ? 0 : std::hash<std::string>()(named.host);
+  return IpAddress::parse(named.host) ? 0
+                                      : std::hash<std::string>()(absl::AsciiStrToLower(named.host));
 }
 
 }  // namespace
@@ -44,9 +48,17 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
     return;
   }
   std::erase_if(names_, [&](const auto& entry) { return entry.second.used + kPeerLife <= now; });
-  const auto found = names_.find(to.host);
+  const std::string key = absl::AsciiStrToLower(to.host);
+  const auto found = names_.find(key);
   if (found != names_.end()) {
-    found->second.move_if_due(now);
+    Name& name = found->second;
+    name.move_if_due(now);
+    name.is_stale |= !name.spelling.empty() && name.spelling != to.host;
+    name.spelling = to.host;
+    if (name.is_stale && look_up(key)) {
+      hold(to, payload, name.used = now);
+      return;
+    }
   }
   const bool has_address = found != names_.end() && !found->second.addresses.empty();
   if (has_address) {
@@ -55,7 +67,7 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
     name.in_vain_since = std::min(name.in_vain_since, now - unawaited) + unawaited;
   }
   const bool is_due = found == names_.end() || found->second.in_vain_since <= now - kAskAgain;
-  const bool is_asking = is_due && look_up(to.host);
+  const bool is_asking = is_due && look_up(key);
   if (has_address) {
     found->second.asked_at = std::min(found->second.asked_at, is_asking ? now : kNever);
     send_to_any(found->second.addresses, to, payload, now);
@@ -87,7 +99,7 @@ void PeerTable::hold(const Destination& to, ByteView payload, Instant now) {
   }
 }
 
-void PeerTable::Name::follow(std::span<const IpAddress> found, Instant now) {
+std::vector<IpAddress> PeerTable::Name::choose(std::span<const IpAddress> found) const {
   std::vector<IpAddress> chosen;
   // No handshake would show that an address leads nowhere, so IPv4, which does so less often, is
   // first.
@@ -99,6 +111,11 @@ void PeerTable::Name::follow(std::span<const IpAddress> found, Instant now) {
       chosen.push_back(*best);
     }
   }
+  return chosen;
+}
+
+void PeerTable::Name::follow(std::span<const IpAddress> found, Instant now) {
+  std::vector<IpAddress> chosen = choose(found);
   // What delayed the lookup, or lost half of it, may also be what silenced the peer.
   const bool lacks_a_family = std::ranges::any_of(addresses, [&](const IpAddress& old) {
     return std::ranges::count(chosen, old.is_v4(), &IpAddress::is_v4) == 0;
@@ -126,15 +143,19 @@ void PeerTable::handle_lookup(const std::string& name,
   }
   Name& entry = names_[name];
   const bool has_answered = entry.in_vain_since > entry.asked_at;
-  if (found && !has_answered) {
+  if (std::exchange(entry.is_stale, false) && found) {
+    entry.addresses = entry.choose(*found);
+    entry.moves_at = kNever;
+  } else if (found && !has_answered) {
     entry.follow(*found, now);
   }
   entry.used = entry.in_vain_since = now;
   entry.asked_at = kNever;
   for (Held& held : std::exchange(held_, {})) {
-    if (held.to.host != name) {
+    if (!absl::EqualsIgnoreCase(held.to.host, name)) {
       held_.push_back(std::move(held));
     } else if (held.since > now - kLongestHold) {
+      entry.spelling = held.to.host;
       send_to_any(entry.addresses, held.to, held.payload, now);
     }
   }
@@ -173,7 +194,7 @@ size_t PeerTable::socket_for(const Endpoint& endpoint, const Destination& named,
   std::bitset<kMostSockets> taken;
   for (auto peer = peers_.lower_bound({endpoint, 0});
        peer != peers_.end() && peer->first.first == endpoint; ++peer) {
-    if (peer->second.named == named) {
+    if (absl::EqualsIgnoreCase(peer->second.named.host, named.host)) {
       return peer->first.second;
     }
     taken[peer->first.second] = now < peer->second.used + kPeerLife;
@@ -208,7 +229,7 @@ const Destination* PeerTable::handle_answer(size_t socket, const Endpoint& from,
   if (peer == peers_.end() || now >= peer->second.used + kPeerLife) {
     return nullptr;
   }
-  if (const auto name = names_.find(peer->second.named.host);
+  if (const auto name = names_.find(absl::AsciiStrToLower(peer->second.named.host));
       name != names_.end() && std::ranges::count(name->second.addresses, from.address) > 0) {
     name->second.in_vain_since = name->second.moves_at = kNever;
     name->second.was_spared = false;

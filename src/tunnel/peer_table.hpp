@@ -16,6 +16,8 @@ namespace refract::tunnel {
 // It behaves as a well-mannered NAT does: the peers of an address family see one socket, which ICE
 // relies on, and only those that were lately sent to can answer. But nothing in an answer shows
 // which of two names of one address and port was asked, so the second gets another socket.
+// A name that is spelled in other capitals than before is the same name, and is looked up afresh:
+// so the whole device says that its program has asked DNS again.
 // What cannot be sent is dropped without a word.
 class PeerTable {
  public:
@@ -69,7 +71,11 @@ class PeerTable {
     Instant asked_at = kNever;
     // The last lookup was not believed, and no peer has answered since.
     bool was_spared = false;
+    // As it was last sent to. If that has changed since its lookup, datagrams wait for the next.
+    std::string spelling;
+    bool is_stale = false;
 
+    [[nodiscard]] std::vector<IpAddress> choose(std::span<const IpAddress> found) const;
     void move_if_due(Instant now);
     void follow(std::span<const IpAddress> found, Instant now);
   };
@@ -102,6 +108,7 @@ class PeerTable {
   absl::btree_map<std::pair<Endpoint, size_t>, Peer> peers_;
   // Empty until the first is needed.
   std::vector<Trace> traces_;
+  // These two are in small letters.
   std::map<std::string, Name> names_;
   std::vector<std::string> lookups_;
   std::vector<Held> held_;

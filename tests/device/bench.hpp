@@ -28,16 +28,14 @@ struct Bench : Host {
     streams[++last] = destination;
     return last;
   }
-  StreamId open_association(bool is_direct) override {
-    return open({is_direct ? "direct" : "tunnel", 0});
-  }
   void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView) override {
     invariant(streams.contains(id) && peer.port != kDnsPort, "a stray datagram");
     sent.emplace_back(id, peer.host);
   }
   void close(StreamId id) override { invariant(streams.erase(id) == 1, "closed twice"); }
-  void note_query(ByteView query, const IpAddress&, const IpAddress&) override {
+  bool note_query(ByteView query, const IpAddress&, const IpAddress&) override {
     asked = asked_name(query);
+    return asked == "own.example";
   }
   const SearchList& search_list() override { return search; }
 

@@ -171,15 +171,15 @@ TEST_F(DeviceTest, AnswersForEveryNameServerEvenADirectOne) {
   EXPECT_EQ(last, 0);
 }
 
-TEST_F(DeviceTest, ASocketHasOneAssociationForEachWayAndHearsFromTheAddressItUsed) {
+TEST_F(DeviceTest, ASocketHasOneAssociationAndHearsFromTheAddressItUsed) {
   rules.add("10.0.0.0/8");
   const Endpoint named{*names.assign("call.example"), 3478};
   for (const Endpoint& peer : {site, named, at("10.1.1.1:9")}) {
     send_udp(peer);
   }
-  EXPECT_THAT(sent,
-              ElementsAre(Pair(1, "192.0.2.7"), Pair(1, "call.example"), Pair(2, "10.1.1.1")));
-  EXPECT_EQ(streams.at(2).host, "direct");
+  EXPECT_THAT(sent, ElementsAre(Pair(1, "192.0.2.7"), Pair(1, "call.example")));
+  EXPECT_THAT(icmp(), Pair(3, 3)) << "a direct address is not served here";
+  written.clear();
   wait(100s);
   device.handle_datagram(1, {"call.example", 3478}, as_bytes("yes"), now);
   const UdpPacket answer = UdpPacket::parse(written.at(0)).value();
@@ -189,6 +189,36 @@ TEST_F(DeviceTest, ASocketHasOneAssociationForEachWayAndHearsFromTheAddressItUse
   EXPECT_THAT(streams, ElementsAre(testing::Key(1)));
   wait(100s);
   EXPECT_THAT(streams, IsEmpty());
+}
+
+TEST_F(DeviceTest, ANameThatIsLookedUpAgainIsSpelledAnewOnlyForThoseWhoAsked) {
+  const auto look_up = [&] {
+    send_udp(at("192.0.2.53:53"), query_for("vpn.example"));
+    return Endpoint{IpAddress::from_bytes(ByteView(written.at(0)).last(4)), 500};
+  };
+  const auto spelling_of = [&](const Endpoint& peer) {
+    send_udp(peer);
+    std::string spelling = sent.back().second;
+    device.handle_datagram(sent.back().first, {spelling, peer.port}, as_bytes("yes"), now);
+    EXPECT_EQ(UdpPacket::parse(written.at(0)).value().source, peer);
+    return spelling;
+  };
+  const Endpoint first = look_up();
+  wait(1s);
+  EXPECT_EQ(look_up(), first) << "it has had no datagram";
+  EXPECT_EQ(spelling_of(first), "vpn.example");
+  const Endpoint second = look_up();
+  EXPECT_EQ(spelling_of(second), "Vpn.example");
+  EXPECT_EQ(look_up(), second) << "the last answer is still current";
+  EXPECT_EQ(spelling_of(first), "vpn.example");
+  wait(1s);
+  EXPECT_EQ(spelling_of(look_up()), "vPn.example");
+  EXPECT_EQ(names.name_at(second.address), "vpn.example");
+}
+
+TEST_F(DeviceTest, RefusesTheClientsOwnQuerySoThatItsServiceTriesTheNextServer) {
+  send_udp(at("192.0.2.53:53"), query_for("own.example"));
+  EXPECT_EQ(UdpPacket::parse(written.at(0)).value().payload[3] % 16, 5);
 }
 
 TEST_F(DeviceTest, NoRelayHearsOfALease) {
@@ -203,11 +233,9 @@ TEST_F(DeviceTest, NoRelayAsksATimeServerByAddress) {
   send_udp(at("192.0.2.7:123"));
   EXPECT_THAT(written, SizeIs(1));
   send_udp({*names.assign("time.example"), 123});
-  rules.add("192.168.1.9");
-  send_udp(at("192.168.1.9:123"));
   program = at("[fd72:6566:7261::1]:123");
   send_udp(at("[2001:db8::7]:123"));
-  EXPECT_THAT(sent, ElementsAre(Pair(1, "time.example"), Pair(2, "192.168.1.9")));
+  EXPECT_THAT(sent, ElementsAre(Pair(1, "time.example")));
 }
 
 TEST_F(DeviceTest, RefusesQuicWithoutAnAssociation) {

@@ -3,6 +3,7 @@
 #include "device/bench.hpp"
 #include "known_bug.hpp"
 #include "wire/error.hpp"
+#include "wire/visible_text.hpp"
 
 namespace refract::device {
 namespace {
@@ -218,7 +219,7 @@ TEST(DirectRules, NoEntranceLeadsBothToTheTunnelAndToADirectSite) {
     EXPECT_EQ(ways(host), std::pair(false, true)) << host;
   }
   EXPECT_EQ(ways("blocked.example"), std::pair(true, false));
-  EXPECT_EQ(ways("192.168.1.9"), std::pair(true, true));
+  EXPECT_EQ(ways("192.168.1.9"), std::pair(false, true));
 }
 
 TEST(DirectRules, ANameLeadsToALocalAddressOnlyByARuleForThat) {
@@ -230,6 +231,16 @@ TEST(DirectRules, ANameLeadsToALocalAddressOnlyByARuleForThat) {
   for (const char* address : {"192.168.2.9", "127.0.0.1", "0.0.0.0", "::", "::1", "240.1.1.1"}) {
     EXPECT_FALSE(rules.may_lead_to(*IpAddress::parse(address))) << address;
   }
+}
+
+TEST(DirectRules, AreReadAsTheyLookOnTheScreen) {
+  DirectRules rules;
+  rules.add_lines(
+      "\u200f# بانک\n\ufeffa.example\u200f\n\u2066b.exam\u00adple\u2069\u00a0\nc.example\u200c");
+  for (const char* host : {"a.example", "b.example", "c.example"}) {
+    EXPECT_TRUE(rules.covers(host)) << host;
+  }
+  EXPECT_EQ(visible_text("می\u200cروم\u200c"), "می\u200cروم");
 }
 
 TEST(DirectRules, ABadOneIsNamedWithItsLine) {

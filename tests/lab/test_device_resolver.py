@@ -1,6 +1,6 @@
-"""The whole device resolves names on a full disk, and for a router's link-local name server."""
+"""The whole device resolves names on a full disk, and for queries that are bound to a link."""
 
-import pytest
+import socket
 
 from lab import device, fleet, kernel, network, session
 from lab.capture import Recorder
@@ -8,7 +8,6 @@ from lab.plan import Options
 from lab.runtime import run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2027: it has no spare")
 def test_the_device_resolves_a_name_on_a_full_disk():
     with session.running("full-disk", Options(taps=1, relays=1, clients=1)) as lab, \
             device.folder() as home:
@@ -26,7 +25,20 @@ def test_the_device_resolves_a_name_on_a_full_disk():
         assert lab.output(host, ["dig", "+short", "blocked.example"]).startswith("24")
 
 
-def test_a_query_to_a_link_local_name_server_is_answered():
+def ask_by_link(lab, host, by_tcp):
+    """As ConnMan does."""
+    query = b"id\1\0\0\1" + bytes(6) + b"\7blocked\7example\0\0\1\0\1"
+    with lab.inside(host):
+        service = socket.socket(type=socket.SOCK_STREAM if by_tcp else socket.SOCK_DGRAM)
+    with service:
+        service.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
+        service.settimeout(30)
+        service.connect((lab.plan.censor.ipv4, 53))
+        service.send(len(query).to_bytes(2) * by_tcp + query)
+        return socket.inet_ntoa(service.recv(512)[-4:])
+
+
+def test_a_query_that_is_bound_to_its_link_is_answered():
     kernel.need_packet_copies()
     with session.running("link-local", Options(taps=1, relays=1, clients=1)) as lab, \
             device.folder() as home:
@@ -40,6 +52,7 @@ def test_a_query_to_a_link_local_name_server_is_answered():
         assert lab.output(host, "getent hosts other.example".split()).startswith("24")
         for way in ("+notcp", "+tcp"):
             assert lab.output(host, [*dig, way, "@fe80::53%eth0"]) == made_up
+            assert ask_by_link(lab, host, way == "+tcp") == made_up.strip()
             lab.output(host, "nft flush ruleset".split())
         wire.stop()
         assert run(["tcpdump", "-nr", wire.path, "port 53"]) == ""

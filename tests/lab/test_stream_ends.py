@@ -41,7 +41,7 @@ def lab(tmp_path_factory):
         running.output("client0", ["nft", "-f", "-"], HIDE)
         running.spawn("client0", "direct", [
             *fleet.client(running), "--state", tmp_path_factory.mktemp("state"),
-            "--listen", f"127.0.0.1:{DIRECT_PROXY}", "--direct", "127.0.0.1"])
+            "--listen", f"127.0.0.1:{DIRECT_PROXY - 1}", "--direct", "127.0.0.1"])
         running.wait_for("client0", "direct", lambda: running.listening("client0", DIRECT_PROXY))
         yield running
 

@@ -154,7 +154,7 @@ def test_programs_work_and_only_flows_to_decoys_leave(lab, folder, index):
     assert run(["tcpdump", "-nr", wire.path, f"not {flows}"]) == ""
 
 
-def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(lab, folder):
+def test_rules_send_only_their_sites_direct_and_streams_end_as_on_plain_tcp(lab, folder):
     host, origin, relay = lab.plan.clients[1], lab.plan.origin, lab.plan.relays[0]
     site, abroad = lab.plan.decoys[0], lab.plan.hosts["abroad"]
     remove_proxy(lab, host)
@@ -162,7 +162,6 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
         f"{site.ipv4} www.bank.example\n127.0.0.1 localhost inner.bank.example\n")
     (folder / "rules").write_text("# Mine\nbank.example\n")
     earlier = connect(lab, host, site.ipv4, site)
-    # On a cable of its own: the host's uplink loses packets, and no TCP repeats a lost reset.
     printer = "192.168.7.7"
     lab.output(host, ["sh", "-ec", f"""
         ip link add lan up type veth peer lan netns {lab.namespace(abroad)}
@@ -176,7 +175,6 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
         assert read(earlier[0]) == (b"", "error")
         assert not select.select([earlier[1]], [], [], 0)[0]
 
-    exchange_datagrams(lab, host, printer, host, abroad)
     for name in ("www.bank.example", site.ipv4):
         with closing(Proxied(lab, host, 1081)) as program, closing(Plain(lab, site)) as peer, \
                 closing(Proxied(lab, host)) as page:
@@ -185,9 +183,13 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
             assert source[0] == host.ipv4
             assert carry(peer, b"!", source, program) == (name, peer.port)
     bank = lab.output(host, ["dig", "+short", "www.bank.example"]).strip()
-    for closed in ((bank, 443), (site.ipv4, 443), (printer, 8999)):
+    with lab.inside(abroad):
+        spooler = socket.create_server(("", 8000))
+    for closed in ((bank, 443), (site.ipv4, 443), (printer, 8000)):
         with lab.inside(host), pytest.raises(ConnectionRefusedError):
             socket.create_connection(closed, PATIENCE)
+    with spooler:
+        assert lab.run(host, ["nc", "-zx", "127.0.0.1:1081", printer, 8000]).returncode == 0
     assert [lab.run(host, ["nc", "-zx", "127.0.0.1:1081", f"{name}.bank.example", port]).returncode
             for name, port in (("www", 443), ("www", 8999), ("inner", 1080))] == [0, 1, 1]
 
@@ -199,12 +201,12 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
             leaver, stayer = (program, destination)[::1 if story.program_leaves else -1]
             return pool.submit(story.leave, leaver), pool.submit(story.stay, stayer)
 
-        plays = [(play(story, abroad, abroad, origin.ipv4), play(story, relay, host, origin.ipv4),
-                  play(story, host, host, printer, abroad)) for story in stories]
+        plays = [(play(story, abroad, abroad, origin.ipv4), play(story, relay, host, origin.ipv4))
+                 for story in stories]
     lab.stop(host, "ruled")
     for story, ways in zip(stories, plays):
-        plain, tunnelled, direct = ([part.result() for part in way] for way in ways)
-        assert (tunnelled == plain, direct == plain) == (True, True), story
+        plain, tunnelled = ([part.result() for part in way] for way in ways)
+        assert tunnelled == plain, story
 
 
 def test_a_program_that_only_reads_gets_an_error_when_the_script_is_killed_too(lab, folder):

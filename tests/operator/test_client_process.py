@@ -198,7 +198,6 @@ def test_a_lost_answer_that_the_system_calls_a_denial_is_asked_again(command, tm
             assert any(is_asked() for _ in range(120))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1125: it asks again")
 def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tmp_path):
     with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
         run("ip address add 2001:db8::2 dev lo nodad".split())
@@ -213,8 +212,7 @@ def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tm
                     assert not select.select([resolver], [], [], 1)[0]
 
 
-@pytest.mark.parametrize("address", ["203.0.113.1", pytest.param("192.168.1.1", marks=(
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1126: it is private")))])
+@pytest.mark.parametrize("address", ["203.0.113.1", "192.168.1.1"])
 def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, address):
     def status(request, port):
         with ask_proxy(f"{request} HTTP/1.1".encode(), port) as browser:
@@ -232,9 +230,16 @@ def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, addr
         assert status("CONNECT blocked.example:443", 1081) == 403
 
 
-# The last is set up as systemd-resolved is.
+def test_a_password_is_read_as_it_looks_on_the_screen(command, decoys, tmp_path):
+    (tmp_path / "password").write_text("\u2066open\u00a0sesame\u2069\u200f\u00a0\n")
+    with client([*command, "--password-file", tmp_path / "password"], tmp_path), \
+            ask_proxy(b"\5\1\2\1\1u\13open sesame") as program:
+        assert program.recv(4, socket.MSG_WAITALL) == b"\5\2\1\0"
+
+
+# The last is set up as systemd-resolved is. The site's answer is too long for a datagram.
 @pytest.mark.parametrize("name_server, upstream", [
-    ("127.0.0.1", "fe80::53%wan"),
+    ("127.0.0.1", "fe80::53%wan"), ("127.0.0.1", "203.0.113.99 203.0.113.1"),
     ("203.0.113.1", "203.0.113.1"), ("127.0.0.1", "203.0.113.1"), ("127.0.0.1", "240.0.0.2")])
 def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream):
     def serve(mark, *words):
@@ -250,12 +255,15 @@ def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream
             run(["sh", "-ec", "ip link add lan type veth peer wan; ip link set lan up; "
                               f"ip link set wan netns /proc/{os.getpid()}/fd/{user.fileno()}; "
                               "ip address add fe80::53/64 dev lan nodad; "
-                              f"ip address add {router}/24 dev lan"])
-            stack.enter_context(socket.create_server((router, 8000)))
-            serve("started", *dnsmasq, f"--host-record=bank.example,{router}")
+                              f"ip address add {router}/24 dev lan; "
+                              "ip route add local 203.0.113.128/25 dev lo"])
+            stack.enter_context(socket.create_server(("", 8000)))
+            serve("started", *dnsmasq, "--local=/example/", *(
+                f"--host-record=bank.example,203.0.113.{last}" for last in range(130, 170)))
         run(["sh", "-ec", "ip link set wan up; ip address add 203.0.113.2/24 dev wan; "
                           "ip address add fe80::2/64 dev wan nodad"])
-        serve("started", *dnsmasq, f"--server={upstream}")
+        serve("started", *dnsmasq, "--strict-order",
+              *(f"--server={each}" for each in upstream.split()))
         own_resolver = with_resolver(home, name_server)
         stack.callback(run, [device.SCRIPT, "down"])
         # What an earlier `down` has left must not be in the way.

@@ -82,6 +82,27 @@ TEST_F(PeerTableTest, ItFollowsANameThatHasMovedAndFallenSilent) {
   EXPECT_EQ(last_address(), "198.18.0.2");
 }
 
+TEST_F(PeerTableTest, ANewSpellingReachesTheNewAddressThoughTheOldOneAnswers) {
+  EXPECT_EQ(answerer(reach("vpn")), "vpn");
+  send("Vpn");
+  EXPECT_EQ(sent.size(), 1) << "it waits for the lookup";
+  resolve("vpn", {"198.18.0.2"});
+  EXPECT_EQ(last_address(), "198.18.0.2");
+  EXPECT_EQ(answerer(sent.back()), "Vpn");
+  send("Vpn");
+  EXPECT_EQ(lookups, 2);
+}
+
+TEST_F(PeerTableTest, ANewSpellingKeepsItsPortAndAnAddressThatIsStillListed) {
+  const Way first = reach("vpn");
+  send("Vpn");
+  resolve("vpn", {"198.18.0.2", "198.18.0.1"});
+  send("vPn");
+  table.handle_lookup("vpn", std::nullopt, now);
+  EXPECT_EQ(sent, std::vector(3, first));
+  EXPECT_EQ(answerer(first), "vPn");
+}
+
 TEST_F(PeerTableTest, APauseAfterAnUnansweredDatagramMovesNobody) {
   reach("vpn");
   for (int round = 0; round < 10; ++round, now += 1min) {

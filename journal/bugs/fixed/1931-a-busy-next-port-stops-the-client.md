@@ -1,6 +1,6 @@
 # Bug 1931: a taken second port stopped the whole client
 
-**Found by** a tester (a model), in the fix of [bug 1126](../open/1126-a-page-embeds-a-direct-site.md).
+**Found by** a tester (a model), in the fix of [bug 1126](1126-a-page-embeds-a-direct-site.md).
 
 **How it showed.** With any `--direct` rule and another program at port 1081, the client ended. Under `up`, that left the machine blocked.
 

@@ -1,6 +1,6 @@
 # Bug 2141: `--listen` at port 65535 gave direct sites a random port
 
-**Found by** a tester (a model), in the fix of [bug 1126](../open/1126-a-page-embeds-a-direct-site.md).
+**Found by** a tester (a model), in the fix of [bug 1126](1126-a-page-embeds-a-direct-site.md).
 
 **How it showed.** With `--listen 127.0.0.1:65535` and a `--direct` rule, a proxy that leads around the tunnel listened at a port that nobody had chosen.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The wait between queries grows sixfold, so that they show less (bug 1125).
 
-**Fix.** None has been tried.
+**Not fixed.** The fix of bug 1125 ends the queries after an answer, but not after silence. Shorter pauses would let a censor who drops this one name draw a steady stream of them, so they stay.
 
 **Test.** None yet.

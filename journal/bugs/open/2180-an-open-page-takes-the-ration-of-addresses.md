@@ -6,6 +6,7 @@
 
 **Cause.** Each second's address goes to whoever asks first.
 
-**Not fixed.** No fix was tried. Bug 1128's entry counted this as a cost, and says why a share for each domain would not help.
+**No fix is possible** while no address is given twice. The device sees only a name and a socket of the resolver. A page can invent domains as well as names, repeat its queries, and connect to what it is given, and it runs under the user's own account.
+So no rule for shares can tell its names from another program's. Closing the page ends the fault at once.
 
 **Test,** expected to fail: `Names.AnOpenPageStarvesNoOtherProgram`.

@@ -9,6 +9,7 @@
 #include "io/system/os.hpp"
 #include "io/system/program.hpp"
 #include "wire/error.hpp"
+#include "wire/visible_text.hpp"
 
 namespace refract {
 namespace {
@@ -29,7 +30,7 @@ struct Arguments {
 std::string read_password(const io::Path& file) {
   // SOCKS5 can carry no more.
   constexpr size_t kShortest = 8, kLongest = 255;
-  const std::string text = io::read_text(file, 4096);
+  const std::string text = visible_text(io::read_text(file, 4096));
   std::string password(absl::StripAsciiWhitespace(text.substr(0, text.find('\n'))));
   if (password.size() < kShortest || password.size() > kLongest) {
     throw Error("the password in {} must have {} to {} characters", file.string(), kShortest,
@@ -81,7 +82,7 @@ void serve(const Arguments& arguments) {
 device::DirectRules direct_rules(const Arguments& arguments) {
   device::DirectRules rules;
   for (const std::string& rule : arguments.direct) {
-    rules.add(rule);
+    rules.add(std::string(absl::StripAsciiWhitespace(visible_text(rule))));
   }
   const std::string lines =
       arguments.direct_file.empty() ? "" : io::read_text(arguments.direct_file);

@@ -11,6 +11,7 @@
 #include "io/client/proxy_connection.hpp"
 #include "io/client/tun.hpp"
 #include "io/system/clock.hpp"
+#include "io/system/os.hpp"
 #include "wire/invariant.hpp"
 
 namespace refract::io {
@@ -35,6 +36,13 @@ uint32_t first_address(const Path& file, crypto::Random& random) {
 }
 
 bool reserve_addresses(const Path& file, uint32_t end) {
+  // Every count has ten digits, so it can be written over the last one, even on a full disk.
+  if (const std::unique_ptr<FILE, int (*)(FILE*)> old(std::fopen(file.string().c_str(), "r+b"),
+                                                      std::fclose);
+      old && std::fputs(std::to_string(end).c_str(), old.get()) >= 0 &&
+      std::fflush(old.get()) == 0 && os::seal(fileno(old.get()), true)) {
+    return true;
+  }
   try {
     write_file(file, std::to_string(end), Access::kPrivate);
     return true;
@@ -179,11 +187,6 @@ class DeviceService : private device::Host {
     return own(router().open(device::Entrance::kMain, destination, now()));
   }
 
-  StreamId open_association(bool is_direct) override {
-    return is_direct ? own(router().open_direct_association())
-                     : open(tunnel::Destination::association());
-  }
-
   void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload) override {
     router().send_datagram(id, peer, payload, now());
   }
@@ -193,10 +196,9 @@ class DeviceService : private device::Host {
     loop_.release(id);
   }
 
-  void note_query(ByteView query, const IpAddress& asker, const IpAddress& server) override {
-    if (const auto name = device::asked_name(query)) {
-      note_query_at_device(timer_.get_executor(), *name, with_link(server, asker));
-    }
+  bool note_query(ByteView query, const IpAddress& asker, const IpAddress& server) override {
+    const auto name = device::asked_name(query);
+    return name && note_query_at_device(timer_.get_executor(), *name, with_link(server, asker));
   }
 
   const device::SearchList& search_list() override {

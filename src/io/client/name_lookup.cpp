@@ -18,8 +18,13 @@ namespace {
 
 constexpr Duration kLongestLookup = 30s;
 constexpr size_t kMostNamesAtOnce = 256;
+constexpr size_t kMostServers = 8;
 
 Answer resolve(const Question& question) {
+  if (const Hosts servers = name_servers_in("/etc/resolv.conf");
+      question.only_ipv6 && !servers.empty()) {
+    return ask_upstream(servers, question);
+  }
   asio::io_context own;
   std::error_code error;
   Hosts hosts;
@@ -29,8 +34,8 @@ Answer resolve(const Question& question) {
                                 : resolver.resolve(question.name, "", error)) {
     hosts.push_back(answer.endpoint().address());
   }
-  // The system may report a lost answer as a denial.
-  return error ? std::nullopt : Answer(hosts);
+  // Linux may report a lost answer as a denial. Only Windows has this code, and means it.
+  return error && error != asio::error::no_data ? std::nullopt : Answer(hosts);
 }
 
 // The resolver blocks and cannot be interrupted, so each name has a thread that nobody waits for.
@@ -47,7 +52,7 @@ class Lookups : public asio::execution_context::service {
         asio::post(executor, [found = std::move(found)] { found({}); });
         return;
       }
-      start(executor, question, std::nullopt);
+      start(executor, question, {});
       under_way_[question] = std::make_shared<Lookup>(Lookup{{executor, kLongestLookup}});
     }
     const std::shared_ptr<Lookup>& lookup = under_way_.at(question);
@@ -55,20 +60,27 @@ class Lookups : public asio::execution_context::service {
         [lookup, found = std::move(found)](std::error_code) { found(lookup->answer); });
   }
 
-  void note(const std::string& name, const asio::ip::address& server) {
+  bool note(const std::string& name, const asio::ip::address& server) {
+    bool is_ours = false;
     for (const auto& [question, lookup] : under_way_) {
       if (device::plain_name(question.name) == name) {
-        lookup->upstream = upstream_ = server;
+        Hosts& known = lookup->upstream;
+        if (known.size() < kMostServers && std::ranges::count(known, server) == 0) {
+          known.push_back(server);
+        }
+        upstream_ = known;
+        is_ours = true;
       }
     }
+    return is_ours;
   }
 
  private:
   struct Lookup {
     asio::steady_timer over;
     Answer answer;
-    // If it has been seen at the device.
-    std::optional<asio::ip::address> upstream;
+    // The servers for which it has been seen at the device.
+    Hosts upstream;
   };
 
   // Outlives the loop.
@@ -78,16 +90,16 @@ class Lookups : public asio::execution_context::service {
   };
 
   void start(const asio::any_io_executor& executor, const Question& question,
-             const std::optional<asio::ip::address>& server) {
-    std::thread([this, executor, question, server, door = door_] {
+             const Hosts& servers) {
+    std::thread([this, executor, question, servers, door = door_] {
       Answer answer;
       try {
-        answer = server ? ask_upstream(*server, question) : resolve(question);
+        answer = servers.empty() ? resolve(question) : ask_upstream(servers, question);
       } catch (const std::system_error& error) {
         spdlog::debug("cannot look up a name: {}", error.what());
       }
       if (const std::lock_guard lock(door->mutex); door->is_open) {
-        asio::post(executor, [=, this] { finish(executor, question, answer, server.has_value()); });
+        asio::post(executor, [=, this] { finish(executor, question, answer, !servers.empty()); });
       }
     }).detach();
   }
@@ -95,10 +107,10 @@ class Lookups : public asio::execution_context::service {
   void finish(const asio::any_io_executor& executor, const Question& question, const Answer& answer,
               bool is_upstreams) {
     const std::shared_ptr<Lookup> lookup = under_way_.at(question);
-    if (!lookup->upstream && answer && std::ranges::any_of(*answer, is_made_up)) {
+    if (lookup->upstream.empty() && answer && std::ranges::any_of(*answer, is_made_up)) {
       lookup->upstream = upstream_;
     }
-    if (lookup->upstream && !is_upstreams) {
+    if (!lookup->upstream.empty() && !is_upstreams) {
       start(executor, question, lookup->upstream);
       return;
     }
@@ -114,8 +126,8 @@ class Lookups : public asio::execution_context::service {
   }
 
   std::map<Question, std::shared_ptr<Lookup>> under_way_;
-  // That of the last lookup which was seen at the device, for answers from the service's cache.
-  std::optional<asio::ip::address> upstream_;
+  // Those of the last lookup which was seen at the device, for answers from the service's cache.
+  Hosts upstream_;
   std::shared_ptr<Door> door_ = std::make_shared<Door>();
 };
 
@@ -127,9 +139,9 @@ void look_up(const asio::any_io_executor& executor, const Question& question,
       .ask(executor, question, std::move(found));
 }
 
-void note_query_at_device(const asio::any_io_executor& executor, const std::string& plain_name,
+bool note_query_at_device(const asio::any_io_executor& executor, const std::string& plain_name,
                           const asio::ip::address& server) {
-  asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
+  return asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
       .note(plain_name, server);
 }
 

@@ -37,6 +37,7 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
         embed(prefix_.value_or(*Prefix::parse("64:ff9b::/96")), decoy.address), decoy.port};
     if (const auto source = source_for(io_, translated); std::exchange(source_, source) != source) {
       pause_ = 0s;
+      has_answered_ = false;
     }
   }
   search();
@@ -44,16 +45,19 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
 }
 
 void Nat64::search() {
-  if (!needed_ || !lacks_route_ || now() - std::max(pause_, kFirstPause) < searched_) {
+  if (!needed_ || !lacks_route_ || has_answered_ ||
+      now() - std::max(pause_, kFirstPause) < searched_) {
     return;
   }
   searched_ = kNever;
   const auto handle_answers = [this](const Answer& answers) {
     searched_ = now();
     pause_ = std::clamp(6 * pause_, kFirstPause, kLongestPause);
+    // Other addresses are a sign-in page's.
+    has_answered_ = answers && answers->empty();
     for (const auto& answer : answers.value_or(Hosts())) {
       if (const auto prefix = nat64_prefix(from_asio(asio::ip::tcp::endpoint(answer, 0)).address)) {
-        pause_ = kLongestPause;
+        has_answered_ = true;
         if (std::exchange(prefix_, prefix) != prefix) {
           found_();
         }

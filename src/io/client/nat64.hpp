@@ -15,7 +15,8 @@ class Nat64 {
   // `found` is called when there is a new way to such addresses.
   Nat64(asio::io_context& io, std::function<void()> found) : io_(io), found_(std::move(found)) {}
 
-  // The resolver is asked only while nothing else works, and only if IPv4 has no route.
+  // The resolver is asked only while nothing else works, only if IPv4 has no route, and only until
+  // it answers.
   void set_needed(bool needed);
   // The address to connect to.
   Endpoint way_to(const Endpoint& decoy);
@@ -34,6 +35,8 @@ class Nat64 {
   // When the last search ended, or kNever while one runs.
   Instant searched_ = Instant::min();
   Duration pause_{};
+  // This network has named its prefix, or has said that it has none.
+  bool has_answered_ = false;
 };
 
 }  // namespace refract::io

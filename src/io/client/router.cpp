@@ -42,7 +42,8 @@ Router::Id Router::open(Entrance entrance, const tunnel::Destination& destinatio
 
 Router::Id Router::open_direct_association() {
   const Id id = next_direct_++;
-  direct_datagrams(id);
+  datagrams_[id] = std::make_shared<DirectDatagrams>(
+      io_, rules_, descriptors_, [this, id] { notify_({Kind::kReadable, id}); });
   asio::post(io_, [this, id] {
     if (datagrams_.contains(id)) {
       notify_({Kind::kReady, id});
@@ -101,30 +102,21 @@ void Router::close(Id id, Ending ending, Instant now) {
 
 std::optional<client::DatagramRefusal> Router::send_datagram(Id id, const tunnel::Destination& peer,
                                                              ByteView payload, Instant now) {
-  if (!rules_.covers(peer.host)) {
+  if (!is_direct(id)) {
     return core_.send_datagram(id, peer, payload, now);
   }
   if (const auto refusal = client::check_datagram(payload)) {
     return refusal;
   }
-  direct_datagrams(id).send(peer, payload);
+  datagrams_.at(id)->send(peer, payload);
   return std::nullopt;
 }
 
-DirectDatagrams& Router::direct_datagrams(Id id) {
-  std::shared_ptr<DirectDatagrams>& direct = datagrams_[id];
-  if (!direct) {
-    direct = std::make_shared<DirectDatagrams>(io_, rules_, descriptors_,
-                                               [this, id] { notify_({Kind::kReadable, id}); });
-  }
-  return *direct;
-}
-
 std::optional<tunnel::Datagram> Router::poll_datagram(Id id) {
-  if (auto datagram = datagrams_.contains(id) ? datagrams_.at(id)->poll() : std::nullopt) {
-    return datagram;
+  if (!is_direct(id)) {
+    return core_.poll_datagram(id);
   }
-  return is_direct(id) ? std::nullopt : core_.poll_datagram(id);
+  return datagrams_.contains(id) ? datagrams_.at(id)->poll() : std::nullopt;
 }
 
 }  // namespace refract::io

@@ -28,8 +28,6 @@ class Router {
 
   // What is not served at that entrance ends as forbidden.
   Id open(device::Entrance entrance, const tunnel::Destination& destination, Instant now);
-  // It serves only direct peers.
-  Id open_direct_association();
   size_t writable(Id id);
   void write(Id id, ByteView bytes, Instant now);
   [[nodiscard]] ByteView peek(Id id) const;
@@ -47,7 +45,7 @@ class Router {
   // The core counts its own from 1.
   static constexpr Id kFirstDirect = Id{1} << 63;
   static bool is_direct(Id id) { return id >= kFirstDirect; }
-  DirectDatagrams& direct_datagrams(Id id);
+  Id open_direct_association();
 
   asio::io_context& io_;
   client::Client& core_;

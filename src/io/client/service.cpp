@@ -421,7 +421,7 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
           service->listen(next_port(*settings.direct_proxy_after), Entrance::kForDirectSites);
       spdlog::info("the proxy for direct sites is at {}", proxy.to_string());
     } catch (const Error& error) {
-      spdlog::warn("of the direct sites, only private addresses are served: {}", error.what());
+      spdlog::warn("no direct site is served: {}", error.what());
     }
   }
   if (settings.tun) {

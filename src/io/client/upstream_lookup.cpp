@@ -2,8 +2,12 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/udp.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
 #include <fstream>
+#include <list>
 #include <random>
+#include <sstream>
 
 #include "device/dns.hpp"
 #include "wire/time.hpp"
@@ -11,40 +15,59 @@
 namespace refract::io {
 namespace {
 
+using Found = std::optional<std::vector<IpAddress>>;
+
 constexpr Duration kTimeForAnswer = 2s;
 constexpr int kTries = 3;
 
-std::optional<asio::ip::address> server_of_resolved() {
-  std::ifstream file("/run/systemd/resolve/resolv.conf");
-  for (std::string word; file >> word;) {
-    if (word == "nameserver" && file >> word) {
-      std::error_code error;
-      auto address = asio::ip::make_address(word, error);
-      if (!error && !is_made_up(address)) {
-        return address;
+// RFC 7766
+Found ask_by_tcp(const asio::ip::address& server, ByteView query) {
+  const Bytes framed = Writer().prefixed(2, query).take();
+  Bytes answer;
+  asio::io_context io;
+  asio::ip::tcp::socket socket(io);
+  const auto missing = [&](std::error_code error, size_t size) -> size_t {
+    return error ? 0 : 2 + (size < 2 ? 0 : Reader(answer).u16()) - size;
+  };
+  Found found;
+  socket.async_connect({server, device::kDnsPort}, [&](std::error_code error) {
+    asio::write(socket, asio::buffer(framed), error);
+    asio::async_read(socket, asio::dynamic_buffer(answer), missing, [&](std::error_code, size_t) {
+      found = device::read_answer(Reader(answer).prefixed(2), query);
+    });
+  });
+  io.run_for(2 * kTimeForAnswer);
+  return found;
+}
+
+// Moves the server that answers to the front.
+Found ask(Hosts& servers, ByteView query) {
+  ByteArray<512> room{};
+  asio::io_context io;
+  // Each stays open, since its answer may come while the next is being asked.
+  std::list<asio::ip::udp::socket> sockets;
+  for (size_t tries = 0; tries < kTries * servers.size(); ++tries) {
+    asio::ip::udp::socket& socket = sockets.emplace_back(io);
+    std::error_code error;
+    socket.connect({servers[tries % servers.size()], device::kDnsPort}, error);
+    socket.send(asio::buffer(query.data(), query.size()), 0, error);
+    socket.async_wait(asio::socket_base::wait_read, [](std::error_code) {});
+    io.restart();
+    io.run_one_for(kTimeForAnswer);
+    for (asio::ip::udp::socket& each : sockets) {
+      if (each.available(error) == 0) {
+        continue;
+      }
+      const asio::ip::address server = each.remote_endpoint(error).address();
+      const ByteView answer = ByteView(room).first(each.receive(asio::buffer(room), 0, error));
+      if (Found found = device::is_truncated(answer) ? ask_by_tcp(server, query)
+                                                     : device::read_answer(answer, query)) {
+        std::ranges::partition(servers, [&](const auto& one) { return one == server; });
+        return found;
       }
     }
   }
   return std::nullopt;
-}
-
-std::optional<std::vector<IpAddress>> ask(const asio::ip::address& server, ByteView query) {
-  ByteArray<512> answer{};
-  std::optional<std::vector<IpAddress>> addresses;
-  asio::io_context io;
-  asio::ip::udp::socket socket(io);
-  std::error_code error;
-  socket.connect({server, device::kDnsPort}, error);
-  for (int tries = 0; tries < kTries && !error && !addresses; ++tries) {
-    socket.send(asio::buffer(query.data(), query.size()), 0, error);
-    socket.async_receive(asio::buffer(answer), [&](std::error_code, size_t size) {
-      addresses = device::read_answer(ByteView(answer).first(size), query);
-      io.stop();
-    });
-    io.restart();
-    io.run_for(kTimeForAnswer);
-  }
-  return addresses;
 }
 
 }  // namespace
@@ -53,16 +76,36 @@ bool is_made_up(const asio::ip::address& address) {
   return address.is_v4() && device::is_made_up(device::address_from(address.to_v4().to_uint()));
 }
 
-Answer ask_upstream(const asio::ip::address& server, const Question& question) {
-  const auto upstream = is_made_up(server) ? server_of_resolved() : server;
+Hosts name_servers_in(const char* file) {
+  Hosts servers;
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    std::string key;
+    std::string value;
+    std::istringstream(line) >> key >> value;
+    std::error_code error;
+    if (const auto address = asio::ip::make_address(value, error); key == "nameserver" && !error) {
+      servers.push_back(address);
+    }
+  }
+  return servers;
+}
+
+Answer ask_upstream(const Hosts& servers, const Question& question) {
+  Hosts upstream = servers;
+  if (std::ranges::any_of(servers, is_made_up)) {
+    std::ranges::copy(name_servers_in("/run/systemd/resolve/resolv.conf"),
+                      std::back_inserter(upstream));
+    std::erase_if(upstream, is_made_up);
+  }
   const auto name = device::plain_name(question.name);
   Answer hosts;
   for (const bool for_ipv6 : {false, true}) {
-    if (!upstream || !name || (question.only_ipv6 && !for_ipv6)) {
+    if (!name || (question.only_ipv6 && !for_ipv6)) {
       continue;
     }
-    if (const auto found =
-            ask(*upstream, device::make_query(std::random_device()(), *name, for_ipv6))) {
+    if (const Found found =
+            ask(upstream, device::make_query(std::random_device()(), *name, for_ipv6))) {
       hosts = hosts.value_or(Hosts());
       for (const IpAddress& address : *found) {
         hosts->push_back(asio::ip::make_address(address.to_string()));

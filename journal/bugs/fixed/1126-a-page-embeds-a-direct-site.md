@@ -1,4 +1,4 @@
-# Bug 1126: a page in the tunnel could embed a direct site (open for private addresses)
+# Bug 1126: a page in the tunnel could embed a direct site
 
 **Found** by a model, and first noted in the threat model. The page names an image at a `--direct` site, with a mark for this visitor. Whoever runs or watches that site then has the visitor's real address.
 The other way round, a direct page could embed a tunnelled site, and learn that its visitor uses a relay.
@@ -15,6 +15,7 @@ The other way round, a direct page could embed a tunnelled site, and learn that 
 
 **Cost.** It breaks a documented use of 0.5.0: a program must now name the second port for direct sites. One with no proxy setting reaches only private addresses directly, and not by name.
 
-**Left open.** A page can reach a private address that has a rule. By the cause above, only the table's last row could stop that.
+**Private addresses** were at first served at both entrances, for printing. Any page could reach them, so they now follow the same rule. That deleted the device's direct associations.
+A program with no proxy setting now needs a forwarder to such a machine, as the guide shows.
 
-**Tests.** `test_a_page_in_the_tunnel_cannot_embed_a_direct_site`, whose private case is expected to fail, `DirectRules.NoEntranceLeadsBothToTheTunnelAndToADirectSite`, and for the device `test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways`.
+**Tests.** `test_a_page_in_the_tunnel_cannot_embed_a_direct_site`, `DirectRules.NoEntranceLeadsBothToTheTunnelAndToADirectSite`, and for the device `test_rules_send_only_their_sites_direct*`.

@@ -1,4 +1,4 @@
-# Bug 2027: on a full disk the whole device resolves no name (open)
+# Bug 2027: on a full disk the whole device resolves no name
 
 **Found by** a tester (a model), on the running programs.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The count of addresses must be stored before one is given out, so that none stands for two names. That file has no spare room set aside.
 
-**Not fixed.** No fix was tried. The lead is a spare, as `spent` and `decoys` have.
+**Fix.** Every count has ten digits, so it is written over the last one and synced.
 
-**Test,** expected to fail: `test_the_device_resolves_a_name_on_a_full_disk`.
+**Cost.** A file system that copies on write may still refuse that when it is full.
+
+**Test.** `test_the_device_resolves_a_name_on_a_full_disk`.
