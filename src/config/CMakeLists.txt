@@ -1,4 +1,4 @@
-add_library(refract_bundle STATIC bundle.cpp catalogue.cpp)
+add_library(refract_bundle STATIC bundle.cpp bundle_text.cpp catalogue.cpp)
 target_link_libraries(refract_bundle PUBLIC refract_crypto ZLIB::ZLIB)
 
 if(REFRACT_STATION)

@@ -1,74 +1,23 @@
 #include "config/bundle.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <zlib.h>
 
+#include "config/bundle_text.hpp"
 #include "wire/error.hpp"
 
 namespace refract::config {
 namespace {
 
-// Base32, so that a bundle survives a change of letter case.
-constexpr std::string_view kScheme = "refract:";
-constexpr std::string_view kDigits = "abcdefghijklmnopqrstuvwxyz234567";
 constexpr uint8_t kVersion = 1;
 constexpr size_t kMaxBody = 16 << 20;
 constexpr size_t kMaxDecoys = 4096;
 
 // Most of a bundle is profiles, which are packed already.
 size_t most_body(size_t packed) { return std::min(kMaxBody, (256 << 10) + 16 * packed); }
-
-std::string to_base32(ByteView bytes) {
-  std::string text;
-  uint32_t pending = 0;
-  size_t bits = 0;
-  for (const uint8_t byte : bytes) {
-    pending = pending << 8 | byte;
-    for (bits += 8; bits >= 5; bits -= 5) {
-      text.push_back(kDigits[pending >> (bits - 5) & 31]);
-    }
-  }
-  if (bits > 0) {
-    text.push_back(kDigits[pending << (5 - bits) & 31]);
-  }
-  return text;
-}
-
-Bytes from_base32(std::string_view text) {
-  Bytes bytes;
-  uint32_t pending = 0;
-  size_t bits = 0;
-  for (const char letter : text) {
-    const size_t digit = kDigits.find(letter);
-    if (digit == std::string_view::npos) {
-      throw Error(
-          "the bundle was altered: it has a character that no bundle has. Copy the bundle alone");
-    }
-    pending = pending << 5 | digit;
-    bits += 5;
-    if (bits >= 8) {
-      bits -= 8;
-      bytes.push_back(static_cast<uint8_t>(pending >> bits));
-    }
-  }
-  return bytes;
-}
-
-// Drops what mail and chat programs add to a long line: breaks, spaces, quoting, and marks outside
-// ASCII such as a byte-order mark or a soft hyphen.
-std::string cleaned(std::string_view text) {
-  std::string kept;
-  for (const char letter : text) {
-    if (absl::ascii_isgraph(letter) && !absl::StrContains("\"'<>`", letter)) {
-      kept.push_back(absl::ascii_tolower(letter));
-    }
-  }
-  return kept;
-}
 
 Bytes write_body(const Bundle& bundle) {
   Writer out;

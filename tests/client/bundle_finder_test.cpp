@@ -26,7 +26,16 @@ struct BundleFinder : testing::Test {
   Path folder = Path(testing::TempDir()) / fmt::format("bundle-finder-{}", getpid());
 };
 
-TEST_F(BundleFinder, SaysWhereToPutOne) { expect_refusal("save it as bundle.txt in"); }
+TEST_F(BundleFinder, TakesNoOtherFileForOne) {
+  write_file(folder / "readme.txt", "A bundle starts with refract: and is long.");
+  EXPECT_EQ(read_bundle_in(folder), std::nullopt);
+}
+
+TEST_F(BundleFinder, FindsOneBelowAGreeting) {
+  const std::string message = "Use this:\nrefract:" + std::string(99, 'a');
+  write_file(folder / "message.txt", message);
+  EXPECT_EQ(read_bundle_in(folder), message);
+}
 
 TEST_F(BundleFinder, FindsOneThatNotepadSavedUnderAnotherName) {
   write_file(folder / "bundle (1).TXT", fmt::format("\xef\xbb\xbf{}", kBundle));

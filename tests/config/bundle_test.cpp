@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
+#include "config/bundle_text.hpp"
 #include "config/refusal.hpp"
 
 namespace refract::config {
@@ -49,6 +50,22 @@ TEST(Bundle, SurvivesWhatMailAndEditorsDoToIt) {
         absl::StrJoin(lines, "\xc2\xad")}) {
     EXPECT_EQ(open_bundle(variant), sample()) << variant;
   }
+}
+
+TEST(Bundle, IsFoundInACopiedMessage) {
+  const std::string text = sign_bundle(sample(), kSigningKey);
+  const auto lines = absl::StrSplit(text, absl::ByLength(60));
+  for (const std::string& message :
+       {text, "For Refract: use this\n" + text + ".\n",
+        "```text\n" + text + "\n```\nSent from my phone",
+        "> " + absl::AsciiStrToUpper(absl::StrJoin(lines, "\n> ")) + "\n-- \nAna",
+        absl::StrJoin(lines, "\n\nMina, [09.01.2027 22:10]\n"),
+        text.substr(0, 99) + "\n[09.01.27, 22:10] Mina: " + text.substr(99)}) {
+    EXPECT_EQ(bundle_within(message), text + "\n") << message;
+  }
+  EXPECT_EQ(bundle_within("It starts with refract: and is long"), std::nullopt);
+  EXPECT_THAT([&] { bundle_within(text + "\n" + text); }, refuses("more than one"));
+  EXPECT_THAT([&] { open_bundle(*bundle_within(text.substr(0, 99))); }, refuses("cut off"));
 }
 
 TEST(Bundle, SaysWhenItIsCutOff) {

@@ -230,6 +230,18 @@ def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, addr
         assert status("CONNECT blocked.example:443", 1081) == 403
 
 
+def test_a_pasted_message_starts_the_client_and_its_bundle_is_kept(command, decoys, tmp_path):
+    program, bundle, *publisher = command
+    state = tmp_path / "state"
+    with client([program], state) as process:
+        assert "save it as bundle.txt in" in process.communicate(timeout=30)[0]
+    (tmp_path / "message").write_text(f"From Mina:\n{bundle.read_text()}\nSent from my phone\n")
+    for words in ([tmp_path / "message", *publisher], []):
+        with client([program, *words], state) as process:
+            assert any("proxy at" in line for line in process.stdout)
+    assert (state / "given.bundle").read_text().strip() == bundle.read_text().strip()
+
+
 def test_a_password_is_read_as_it_looks_on_the_screen(command, decoys, tmp_path):
     (tmp_path / "password").write_text("\u2066open\u00a0sesame\u2069\u200f\u00a0\n")
     with client([*command, "--password-file", tmp_path / "password"], tmp_path), \

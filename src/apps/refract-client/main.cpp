@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include "config/bundle_text.hpp"
 #include "io/client/bundle_finder.hpp"
 #include "io/client/managed_transport.hpp"
 #include "io/client/publisher.hpp"
@@ -54,15 +55,22 @@ Endpoint listen_endpoint(const std::string& text, bool has_password) {
 // A word too long for a file's name is a bundle that has lost its start, and is told so.
 bool is_pasted(std::string_view argument) {
   constexpr size_t kLongestFileName = 255;
-  return config::looks_like_bundle(argument) ||
+  return config::looks_like_bundle(argument) || config::bundle_within(argument) ||
          (argument.size() > kLongestFileName && argument.find('/') == std::string_view::npos);
 }
 
-std::string bundle_text(const std::optional<std::string>& argument) {
-  if (!argument) {
-    return io::read_bundle_in(io::os::program_folder());
+std::string given_text(const std::optional<std::string>& argument, const io::StateFolder& state) {
+  if (argument) {
+    return is_pasted(*argument) ? *argument : io::read_text(*argument, config::kMaxMailedBundle);
   }
-  return is_pasted(*argument) ? *argument : io::read_text(*argument, config::kMaxMailedBundle);
+  if (const auto beside = io::read_bundle_in(io::os::program_folder())) {
+    return *beside;
+  }
+  if (state.has_publisher()) {
+    return state.given_bundle();
+  }
+  throw Error("no bundle was given. Name its file, or save it as bundle.txt in {}",
+              io::os::program_folder().string());
 }
 
 void serve(const Arguments& arguments) {
@@ -70,7 +78,8 @@ void serve(const Arguments& arguments) {
   io::os::return_large_blocks_when_freed();
   const io::StateFolder state(arguments.state.empty() ? io::StateFolder::default_path()
                                                       : arguments.state);
-  const std::string text = bundle_text(arguments.bundle);
+  const std::string given = given_text(arguments.bundle, state);
+  const std::string text = config::bundle_within(given).value_or(given);
   if (arguments.publisher) {
     io::check_publisher(config::open_bundle(text), *arguments.publisher);
   } else if (!state.has_publisher()) {
@@ -142,9 +151,9 @@ int main(int argc, char** argv) {
 
   CLI::App app("A local proxy that reaches blocked sites through visits to allowed ones.",
                "refract-client");
-  app.add_option(
-      "bundle", arguments.bundle,
-      "The bundle's file, or the bundle itself as one line [the one beside the program]");
+  app.add_option("bundle", arguments.bundle,
+                 "The bundle's file, or the bundle itself as one line [the one beside the program, "
+                 "or else the last]");
   app.add_option("--listen", arguments.listen,
                  "Where to serve SOCKS and HTTP [127.0.0.1:1080, or nowhere with a TUN device]")
       ->type_name("ADDRESS:PORT");

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "config/bundle.hpp"
+#include "config/bundle_text.hpp"
 
 namespace refract::io {
 namespace {
@@ -16,14 +17,14 @@ bool is_bundle(const std::filesystem::directory_entry& file) {
   if ((extension != ".txt" && extension != ".bundle") || !file.is_regular_file(ignored)) {
     return false;
   }
-  std::string start(256, ' ');
+  std::string start(4096, ' ');
   std::ifstream(file.path(), std::ios::binary).read(start.data(), std::ssize(start));
-  return config::looks_like_bundle(start);
+  return config::looks_like_bundle(start) || config::bundle_within(start);
 }
 
 }  // namespace
 
-std::string read_bundle_in(const Path& folder) {
+std::optional<std::string> read_bundle_in(const Path& folder) {
   std::vector<Path> found;
   for (const auto& file : std::filesystem::directory_iterator(folder)) {
     if (is_bundle(file)) {
@@ -31,8 +32,7 @@ std::string read_bundle_in(const Path& folder) {
     }
   }
   if (found.empty()) {
-    throw Error("no bundle was given. Name its file, or save it as bundle.txt in {}",
-                folder.string());
+    return std::nullopt;
   }
   if (found.size() > 1) {
     std::ranges::sort(found);

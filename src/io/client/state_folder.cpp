@@ -167,6 +167,12 @@ std::optional<config::Bundle> StateFolder::replaced_by(std::string_view text) co
 
 bool StateFolder::has_publisher() const { return exists(path_ / kGiven); }
 
+std::string StateFolder::given_bundle() const {
+  // It names the file if that is damaged.
+  stored_bundle(path_ / kGiven);
+  return read_file(path_ / kGiven, config::kMaxMailedBundle);
+}
+
 void StateFolder::save_refreshed(std::string_view text) const {
   config::Bundle newest = config::open_bundle(text);
   for (const auto& [path, older] : refreshed_bundles(path_, newest.publisher)) {

@@ -34,6 +34,8 @@ class StateFolder {
   // The bundle that has been in use, if `text` is newer. Only until that is admitted.
   [[nodiscard]] std::optional<config::Bundle> replaced_by(std::string_view text) const;
   [[nodiscard]] bool has_publisher() const;
+  // The text of the last bundle that was admitted. Only if it has a publisher.
+  [[nodiscard]] std::string given_bundle() const;
   // Earlier ones are kept for as long as they have something that it lacks.
   void save_refreshed(std::string_view text) const;
 

@@ -1,0 +1,27 @@
+#pragma once
+
+// A bundle's bytes as text that people can pass on: a scheme, and then Base32, which survives a
+// change of letter case.
+
+#include <optional>
+#include <string>
+
+#include "wire/bytes.hpp"
+
+namespace refract::config {
+
+inline constexpr std::string_view kScheme = "refract:";
+
+std::string to_base32(ByteView bytes);
+// Throws Error at any other character.
+Bytes from_base32(std::string_view text);
+// Drops what mail and chat programs add to a long line: breaks, spaces, quoting, and marks outside
+// ASCII such as a byte-order mark or a soft hyphen.
+std::string cleaned(std::string_view text);
+
+// The bundle in a copied message, without any greeting, signature, or headers between its parts.
+// Nothing if the start of none stands out. Throws Error if there are two.
+// This only guesses, and the bundle's signature shows whether it was right.
+std::optional<std::string> bundle_within(std::string_view message);
+
+}  // namespace refract::config
