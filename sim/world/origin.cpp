@@ -229,7 +229,8 @@ bool Origin::may_miss_its_relay(const Transfer& transfer) const {
 bool Origin::excused(const Transfer& transfer) const {
   if (!transfer.relays.empty()) {
     return std::ranges::any_of(transfer.relays, [&](const RelayNode* relay) {
-      return relay->failed_since(transfer.opened);
+      return transfer.up.sent == 0 ? relay->failed_since(transfer.opened)
+                                   : relay->crashed_since(transfer.opened);
     });
   }
   // It was only refused late, and nothing shows which relay it had waited for.

@@ -10,7 +10,7 @@ namespace {
 
 // What a paused process's socket buffer holds.
 constexpr size_t kMostWaiting = 4096;
-// The longest pause that must cost no stream.
+// The longest pause that must have no new stream refused.
 constexpr Duration kHarmlessPause = 3s;
 
 }  // namespace
@@ -140,7 +140,7 @@ void RelayNode::kill(Duration lasting) {
   }
   world_.note_lost_memory();
   alarm_.set(kNever);
-  failed_until_ = world_.now() + lasting;
+  dead_until_ = failed_until_ = world_.now() + lasting;
   world_.timeline.after(lasting, [this] { boot(); });
 }
 

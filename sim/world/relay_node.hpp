@@ -25,6 +25,8 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   [[nodiscard]] const relay::Stats& stats() const { return core_->stats(); }
   [[nodiscard]] bool healthy() const;
   // Whether it has failed since then in a way that may cost its users their streams.
+  [[nodiscard]] bool crashed_since(Instant time) const { return dead_until_ >= time; }
+  // That, or it was away for so long that a new stream may have been refused.
   [[nodiscard]] bool failed_since(Instant time) const { return failed_until_ >= time; }
   [[nodiscard]] bool dying() const { return dying_; }
   void conclude();
@@ -53,6 +55,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   Instant away_from_;
   Instant away_until_;
   Instant failed_until_;
+  Instant dead_until_;
   bool dying_ = false;
   Work work_;
   Instant works_until_;

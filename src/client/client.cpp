@@ -210,6 +210,9 @@ void Client::plan(Instant now) {
   if (decoys_.decoys().empty()) {
     set_reach(Status::kNoDecoy);
     streams_.fail_all(tunnel::Ending::kTunnelLost);
+    for (const auto& session : sessions_.all()) {
+      sessions_.lose(*session);
+    }
     planner_.stop();
     return;
   }

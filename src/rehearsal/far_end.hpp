@@ -156,8 +156,8 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     }
     tagged_ = world_.now();
     // As at a tap.
-    rehomed_ = verdict_.home.relay < world_.relay_ && tagged_ < world_.away_until_ &&
-               tagged_ > world_.left_ + kRelayGone;
+    rehomed_ = world_.was_killed_ && verdict_.home.relay < world_.relay_ &&
+               tagged_ < world_.away_until_ && tagged_ > world_.left_ + kRelayGone;
     relay_ = verdict_.home.relay != 0 && !rehomed_ ? verdict_.home.relay : world_.chosen_relay();
   }
 

@@ -148,8 +148,13 @@ bool World::run(Duration limit, const std::function<bool()>& done) {
 }
 
 void World::kill_relay(Duration dead_for) {
+  cut_relays_power(dead_for);
+  was_killed_ = true;
+}
+
+void World::cut_relays_power(Duration span) {
   tunnels_.clear();
-  pause_relay(dead_for);
+  pause_relay(span);
 }
 
 void World::pause_relay(Duration span) {
@@ -159,6 +164,7 @@ void World::pause_relay(Duration span) {
   ++relay_;
   away_until_ = now() + span;
   left_ = now();
+  was_killed_ = false;
 }
 
 void World::lose_network(Duration span, bool route_is_gone) {

@@ -78,9 +78,11 @@ class World : private Host {
   void restart_client(std::optional<config::Bundle> former = {});
 
   // Successors finish its flows, further ones stay plain for `span`, and another relay gets the
-  // new tunnels. After kRelayGone, taps give that one its flows too.
+  // new tunnels.
   void pause_relay(Duration span);
   // The same, and it comes back without its tunnels.
+  void cut_relays_power(Duration span);
+  // The same, but its kernel tells the taps. After kRelayGone they give the other its flows too.
   void kill_relay(Duration dead_for = 1h);
   // The user's own link carries nothing for `span`. Flows under way are lost. New ones fail at once
   // if the route is gone too, and otherwise get no answer.
@@ -194,6 +196,7 @@ class World : private Host {
   uint16_t relay_ = 1;
   Instant left_{};
   Instant away_until_{};
+  bool was_killed_ = false;
   Instant offline_until_{};
   bool route_is_gone_ = false;
   std::map<uint64_t, std::shared_ptr<tunnel::Tunnel>> tunnels_;

@@ -1,5 +1,6 @@
 #include "tap/liveness.hpp"
 
+#include "tap/relay_choice.hpp"
 #include "wire/absence.hpp"
 
 namespace refract::tap {
@@ -16,6 +17,8 @@ static_assert(kQuiet > 3 * backplane::kPingInterval / 2, "a punctual owner must 
 constexpr Duration kTimeToAsk = 600ms;
 // Once a stalled relay has lost its flows.
 constexpr Duration kStallProbeInterval = 200ms;
+// Once it has been silent for kRelayGone.
+constexpr Duration kSilenceProbeInterval = 500ms;
 
 }  // namespace
 
@@ -23,7 +26,7 @@ void Liveness::Relay::hear(Instant time) {
   if (time > heard) {
     heard = time;
     unanswered = 0;
-    is_stalled = has_refused = false;
+    is_stalled = false;
   }
 }
 
@@ -63,13 +66,13 @@ void Liveness::handle_timer(Instant now) {
   next_timer_ = std::max(next, now + kProbeInterval);
 }
 
-// Its kernel is asked for as long as its silence counts against it, even if the stall began while
-// this daemon was away.
+// Its kernel is asked until it refuses, even if the silence began while this daemon was away.
 void Liveness::follow_stall(uint16_t id, Relay& relay, Instant now) {
-  const bool is_missed = relay.missed_for >= kStallProbeInterval && relay.missed_for < kRelayGone;
-  if (is_missed && !relay.has_refused &&
+  const Duration interval =
+      relay.missed_for < kRelayGone ? kStallProbeInterval : kSilenceProbeInterval;
+  if (relay.missed_for >= kStallProbeInterval && !relay.has_refused &&
       (relay.is_stalled || now - relay.heard >= Peer::kLongestStall) &&
-      now - relay.probed >= kStallProbeInterval) {
+      now - relay.probed >= interval) {
     relay.probed = now;
     prober_.probe(id, relay.control_port);
   }
@@ -97,8 +100,7 @@ void Liveness::handle_answer(const Answer& answer, Instant now) {
       }
     }
   } else {
-    Relay& relay = relays_[answer.relay];
-    relay.has_refused = true;
+    const Relay& relay = relays_[answer.relay];
     give_up(answer.relay, now);
     // It has died in its stall, so all of that now counts as silence.
     for (const uint16_t index : shared_.relays.view()) {
@@ -113,6 +115,7 @@ void Liveness::read_shards(Instant now) {
   for (auto& [id, relay] : relays_) {
     relay.expected = kNever;
     relay.missed_for = Duration::max();
+    relay.has_refused = true;
   }
   for (const uint16_t index : shared_.relays.view()) {
     const Peer& shard = shared_.peer(index);
@@ -120,6 +123,7 @@ void Liveness::read_shards(Instant now) {
     relay.control_port = shard.endpoint();
     relay.control_port.port -= shard.id.shard;
     relay.missed_for = std::min(relay.missed_for, shard.missed_for);
+    relay.has_refused &= has_refused(shard);
     if (shard.is_live(now)) {
       relay.expected = std::min(relay.expected, shard.heard + shard.patience);
       relay.hear(shard.heard);

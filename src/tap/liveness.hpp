@@ -9,9 +9,8 @@ namespace refract::tap {
 // Tells a relay that is gone from one that is only slow, which keeps its flows for kLongestStall.
 // When a relay's pings stop, its kernel is asked for a TCP connection to the relay's control port.
 // The kernel accepts for a stalled process and refuses for a dead one; a lost machine says nothing.
-// A stalled relay keeps its tunnels for as long as its kernel answers.
-// The answer is not authenticated, so all that it may do is hasten or put off a succession, and put
-// off another relay's greeting beyond kRelayGone of silence.
+// A relay keeps its tunnels until its kernel refuses, however long it is silent.
+// The answer is not authenticated, so it counts for nothing while any tap hears the relay itself.
 class Liveness {
  public:
   struct Answer {

@@ -147,8 +147,12 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {
   });
 }
 
+bool has_refused(const Peer& shard) {
+  return shard.kernel_answered > shard.heard && shard.listened == Instant();
+}
+
 bool is_gone(const Peer& shard, Instant now) {
-  return shard.missed_for >= kRelayGone &&
+  return has_refused(shard) && shard.missed_for >= kRelayGone &&
          now - std::max(shard.heard, shard.heard_elsewhere) > kRelayGone;
 }
 

@@ -20,8 +20,12 @@ Peer* choose_greeter(Shared& shared, uint64_t draw, Instant now);
 // steadily. So a stall of the tap's own backplane, which silences them all, deposes nobody.
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now);
 
-// Whether a shard has been silent for longer than any pause that its tunnels must outlive. Only
-// time in which the tap heard other shards counts.
+// Whether the last word from a shard's machine was that nothing listens on its control port.
+bool has_refused(const Peer& shard);
+
+// Whether a shard is dead. Silence may be a cut, so only its kernel's refusal shows that. A
+// firewall can refuse too, so no tap may have heard the shard lately. Only time in which this one
+// heard other shards counts.
 bool is_gone(const Peer& shard, Instant now);
 
 }  // namespace refract::tap

@@ -34,17 +34,14 @@ struct Frame {
   };
 
   enum Notice : uint8_t {
-    // From the relay: it has lost its way to the destination, and keeps the stream in case that
-    // comes back.
-    kStranded = 1,
+    // 1 is not to be used: clients may take it for an order to reset the stream.
     // Every byte up to the clean end has reached its reader's TCP.
     kDelivered = 2,
     // Its sender reads no more, and an error will follow the bytes that it still has to send.
     kFailing = 4,
     // Its sender is done with a stream that ended cleanly. An error says that by itself.
     kClosed = 8,
-    // The client has given the stream up, and wants no further byte delivered. On the control
-    // stream: it has given the whole tunnel up.
+    // On the control stream: the client has given the tunnel up.
     kLeft = 16,
     // From the client: the program has gone, so nobody waits for the stream's bytes to arrive.
     kGone = 32,

@@ -8,9 +8,6 @@ constexpr size_t kMaxHoles = 8192;
 }  // namespace
 
 bool Incoming::receive(uint64_t offset, ByteView bytes) {
-  if (is_cut_) {
-    return true;
-  }
   const uint64_t end = offset + bytes.size();
   if (end > credit_ || !announce(end)) {
     return false;
@@ -26,7 +23,7 @@ bool Incoming::receive(uint64_t offset, ByteView bytes) {
 
 bool Incoming::announce(uint64_t extent) {
   if (ending_) {
-    return is_cut_ || extent <= extent_;
+    return extent <= extent_;
   }
   extent_ = std::max(extent_, extent);
   return true;
@@ -34,21 +31,12 @@ bool Incoming::announce(uint64_t extent) {
 
 bool Incoming::end(uint64_t offset, Ending ending) {
   if (!announce(offset) || offset != extent_) {
-    return is_cut_;
+    return false;
   }
   if (ending_.value_or(Ending::kFinished) == Ending::kFinished) {
     ending_ = ending;
   }
   return true;
-}
-
-bool Incoming::cut_short() {
-  if (whole() || ranges_.first_missing() != received_) {
-    return false;
-  }
-  extent_ = received_;
-  ending_ = Ending::kTunnelLost;
-  return is_cut_ = true;
 }
 
 void Incoming::consume(size_t count) {

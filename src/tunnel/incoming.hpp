@@ -29,9 +29,6 @@ class Incoming {
   [[nodiscard]] bool has_all() const { return ending_ && received_ == extent_; }
   [[nodiscard]] bool ends_with(Ending ending) const { return ending_ == ending; }
   [[nodiscard]] bool whole() const { return has_all() && ending_ == Ending::kFinished; }
-  // Ends with an error behind the bytes that are here, and ignores all that follows. False if it is
-  // whole, or has a gap: the bytes beyond that have been acknowledged, and must get through.
-  bool cut_short();
 
   // Credit runs one window past what is consumed, and past that only as far as the peer has
   // announced bytes. So an idle stream holds none of the tunnel's budget. Returns the new credit if
@@ -58,7 +55,6 @@ class Incoming {
   uint64_t highest_ = 0;
   uint64_t extent_ = 0;
   std::optional<Ending> ending_;
-  bool is_cut_ = false;
 };
 
 }  // namespace refract::tunnel

@@ -33,7 +33,7 @@ class Outgoing {
     return freed_ - before;
   }
 
-  // Sends nothing more, since the peer no longer reads. Returns how many bytes that frees.
+  // Sends nothing more, and returns how many bytes that frees.
   size_t abandon() {
     abandoned_ = sealed_ = true;
     sent_ = written_;
@@ -56,7 +56,6 @@ class Outgoing {
   // Held bytes that credit does not cover, and credit that no byte has used.
   [[nodiscard]] size_t uncovered() const { return unsent() - sendable(); }
   [[nodiscard]] size_t spare_credit() const { return credit_ - std::min(credit_, written_); }
-  [[nodiscard]] bool has_gap() const { return acknowledged_.range_count() > (freed_ > 0 ? 1 : 0); }
   [[nodiscard]] uint64_t first_unacknowledged(uint64_t from) const {
     return acknowledged_.first_missing(from);
   }

@@ -73,11 +73,6 @@ bool Tunnel::handle_last_words(const Frame& frame, Stream& stream) {
   const uint8_t before = stream.heard;
   if (frame.type == Frame::Type::kNotice) {
     stream.heard |= frame.offset;
-    const bool is_withdrawn = (stream.heard & ~before & Frame::kLeft) != 0 &&
-                              role_ == Role::kRelay && frame.id != kControlStream;
-    if (is_withdrawn && !stream.closed && stream.incoming.cut_short()) {
-      stream.heard |= Frame::kFailing;
-    }
   } else if (frame.type == Frame::Type::kEnd && frame.ending != Ending::kFinished) {
     stream.heard |= Frame::kFailing | Frame::kClosed;
   }

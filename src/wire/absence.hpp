@@ -7,10 +7,10 @@
 
 namespace refract {
 
-// A relay that is cut off for no longer than this loses no stream. One that is only paused is not
-// absent, since its kernel answers the taps.
+// No word of a relay's death is believed until it has been silent for longer than this.
 inline constexpr Duration kLongestAbsence = 3s;
-// After this long a tap gives the relay's flows to another, whose greeting tells each client.
+// After this long, if the relay's kernel says that its process is gone, a tap gives its flows to
+// another relay, whose greeting tells each client.
 inline constexpr Duration kRelayGone = 3300ms;
 static_assert(kRelayGone > kLongestAbsence);
 
@@ -19,7 +19,10 @@ static_assert(kRelayGone > kLongestAbsence);
 inline constexpr Duration kLongestOutage = 15min;
 // A client with streams asks for its relay at least this often, whatever that costs.
 inline constexpr Duration kLongestDeafness = 10s;
-// A relay waits for its client longer than the client waits for it.
+// A relay then resets the destinations.
 inline constexpr Duration kLongestDesertion = kLongestOutage + 2 * kLongestDeafness;
+// Only after that does a client reset its programs, so that no byte follows their errors. A relay
+// may have heard its client for one flow longer than the client has heard it.
+inline constexpr Duration kHorizon = kLongestDesertion + 40s;
 
 }  // namespace refract

@@ -72,16 +72,6 @@ class AbandonedUploads : public ClientTest {
     world_.run(outage + 30s);
   }
 
-  void fail_an_order_beside_an_upload(StreamId order, StreamId upload) {
-    world_.pause_relay(10s);
-    client_.write(order, as_bytes("order"), world_.now());
-    uploads_[order].first.waits = true;
-    client_.write(upload, as_bytes("upload"), world_.now());
-    close(upload);
-    ASSERT_TRUE(world_.run(5s, [&] { return !uploads_.contains(order); }));
-    world_.run(1min);
-  }
-
   std::shared_ptr<tunnel::Tunnel> relay_;
   std::optional<Ending> ending_;
   std::map<StreamId, std::pair<FinishedConnection, tunnel::StreamEnd>> uploads_;
@@ -161,7 +151,7 @@ TEST_F(AbandonedUploads, OneThatWantedNoAnswerArrivesAfterAnyOutage) {
   EXPECT_EQ(ending_, Ending::kFinished);
 }
 
-TEST_F(AbandonedUploads, OneOutlastsACutOfItsRelayThoughAProgramThatWaitsGetsItsError) {
+TEST_F(AbandonedUploads, OneOutlastsACutOfItsRelayAndSoDoesAProgramThatWaits) {
   const StreamId left = open();
   const StreamId awaited = open();
   std::optional<Ending> ending;
@@ -174,11 +164,8 @@ TEST_F(AbandonedUploads, OneOutlastsACutOfItsRelayThoughAProgramThatWaitsGetsIts
   close(left);
   uploads_[awaited].first.waits = true;
   advance(awaited);
-  EXPECT_TRUE(world_.run(5s, [&] { return !uploads_.contains(awaited); }));
-  const size_t visits = flows();
-  world_.run(9min);
-  EXPECT_LE(flows() - visits, 60) << "it may have died";
-  world_.run(3min);
+  world_.run(12min);
+  EXPECT_TRUE(uploads_.contains(awaited));
   EXPECT_EQ(delivered_.size(), 100'000);
   EXPECT_EQ(ending, Ending::kFinished);
 }
@@ -208,61 +195,56 @@ TEST_F(AbandonedUploads, SoDoesOneWhoseProgramReadSomethingBeforeItClosed) {
   EXPECT_EQ(ending_, Ending::kFinished);
 }
 
-TEST_F(AbandonedUploads, ARequestWhoseProgramGotTheErrorDoesNotArriveBesideItsRetry) {
+// Whether or not its program has read, has half-closed, or can be seen.
+TEST_F(AbandonedUploads, ARequestInACutArrivesAndDrawsNoError) {
+  for (int kind = 0; kind < 8; ++kind) {
+    const StreamId id = open();
+    delivered_.clear();
+    if ((kind & 1) != 0) {
+      client_.consume(id, 0);
+    }
+    FinishedConnection& program = uploads_[id].first;
+    program.waits = true;
+    program.is_backed_up = (kind & 2) != 0;
+    program.is_seen = (kind & 4) != 0;
+    world_.pause_relay(10s);
+    client_.write(id, as_bytes("order"), world_.now());
+    advance(id);
+    world_.run(1min);
+    EXPECT_EQ(delivered_, "order") << kind;
+    EXPECT_TRUE(uploads_.contains(id)) << kind;
+  }
+}
+
+TEST_F(AbandonedUploads, ARequestNeverArrivesAfterTheErrorOfTheHorizon) {
   const StreamId id = open();
-  client_.consume(id, 0);
-  world_.pause_relay(10s);
+  world_.lose_network(kHorizon + 15s, false);
   client_.write(id, as_bytes("order"), world_.now());
-  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
-  ASSERT_TRUE(world_.run(5s, [&] { return uploads_.empty(); }));
-  world_.run(2min);
+  uploads_[id].first.waits = true;
+  ASSERT_TRUE(world_.run(kHorizon + 15s, [&] { return uploads_.empty(); }));
+  world_.run(5min);
   EXPECT_EQ(delivered_, "");
 }
 
-TEST_F(AbandonedUploads, NorIfAnotherProgramsUploadKeepsItsTunnel) {
-  const StreamId id = open();
-  const StreamId left = open();
-  client_.consume(id, 0);
-  uploads_[id].first.is_backed_up = true;
-  fail_an_order_beside_an_upload(id, left);
+TEST_F(AbandonedUploads, AtTheCapAFarewellCarriesOnlyTheBytesOfAProgramThatHasClosed) {
+  const StreamId order = open();
+  const StreamId upload = open();
+  client_.write(order, as_bytes("order"), world_.now());
+  client_.write(upload, as_bytes("upload"), world_.now());
+  uploads_[order].first.waits = true;
+  uploads_[upload].first.waits = false;
+  client_.set_allowance(client_.spent(), world_.now());
+  world_.run(1min);
+  EXPECT_TRUE(uploads_.empty());
   EXPECT_EQ(delivered_, "upload");
 }
 
-TEST_F(AbandonedUploads, NorIfItsProgramHasHalfClosedAndReadNothing) {
-  const StreamId id = open();
-  fail_an_order_beside_an_upload(id, open());
-  KNOWN_BUG(1780, { EXPECT_EQ(delivered_, "upload"); });
-}
-
-TEST_F(AbandonedUploads, NothingIsWithdrawnOfAForwarderThatHasHalfClosed) {
-  const StreamId id = open();
-  client_.consume(id, 0);
-  world_.pause_relay(10s);
-  client_.write(id, as_bytes("line"), world_.now());
-  uploads_[id].first.waits = true;
-  world_.run(2min);
-  EXPECT_EQ(delivered_, "line");
-}
-
-TEST_F(AbandonedUploads, AFirstRequestEitherArrivesOrFails) {
-  const StreamId id = open();
-  world_.pause_relay(10s);
-  client_.write(id, as_bytes("order"), world_.now());
-  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
-  world_.run(2min);
-  ASSERT_EQ(delivered_, "order") << "nothing is withdrawn of a program that has only written";
-  const bool was_reset = !uploads_.contains(id);
-  KNOWN_BUG(1780, { EXPECT_EQ(delivered_, was_reset ? "" : "order"); });
-}
-
-TEST_F(AbandonedUploads, AProgramThatOnlyMayHaveClosedHearsOfALossOfPowerSoon) {
+TEST_F(AbandonedUploads, AProgramThatCannotBeSeenHearsOfAKilledRelayWithinFiveSeconds) {
   const StreamId id = open();
   world_.kill_relay();
   uploads_[id].first.is_seen = false;
   uploads_[id].first.is_backed_up = true;
-  world_.run(5s);
-  KNOWN_BUG(1108, { EXPECT_TRUE(uploads_.empty()); });
-  EXPECT_TRUE(world_.run(kLongestOutage + 5s, [&] { return uploads_.empty(); }));
+  EXPECT_TRUE(world_.run(5s, [&] { return uploads_.empty(); }));
 }
 
 }  // namespace

@@ -29,7 +29,23 @@ TEST_F(ClientTest, StreamsOutliveARelayThatIsOutOfReachWhileAnotherIsHeard) {
   EXPECT_TRUE(echoes(id, "after", 50s));
 }
 
-TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
+TEST_F(ClientTest, AfterALossOfPowerNewStreamsWorkAndOldOnesFailSoonAfterTheRestart) {
+  for (const Duration off : {4s, 8s, 20s, 31s, 43s, 70s, 300s}) {
+    const StreamId id = open();
+    ASSERT_TRUE(echoes(id, "before"));
+    const Instant restart = world_.now() + off;
+    world_.cut_relays_power(off);
+    const StreamId fresh = open();
+    EXPECT_TRUE(echoes(fresh, "elsewhere", 3s));
+    client_.close(fresh, Ending::kReset, world_.now());
+    const auto has_failed = [&] { return programs_[id].ending == Ending::kTunnelLost; };
+    EXPECT_FALSE(world_.run(restart - world_.now(), has_failed));
+    EXPECT_TRUE(world_.run(5s, has_failed)) << off / 1s;
+    client_.close(id, Ending::kReset, world_.now());
+  }
+}
+
+TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayIsKilled) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));
   world_.run(60s);
@@ -38,7 +54,7 @@ TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
 }
 
 // The greeting that tells of the loss begins a tunnel that is not needed. Its proof comes later.
-TEST(Client, AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse) {
+TEST(Client, AStreamFailsSoonAfterItsRelayIsKilledThoughAnotherTunnelIsInUse) {
   for (uint64_t user = 0; user < 3; ++user) {
     World world({site({.upload = 2000, .download = 20'000, .calls = 8, .tickets = 0})}, user);
     world.destination = [](const auto&, const tunnel::Event&) {};
@@ -52,7 +68,7 @@ TEST(Client, AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse
   }
 }
 
-TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersRefuseItsProbes) {
+TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayIsKilledThoughTheOthersRefuseItsProbes) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));
   world_.kill_relay();
@@ -64,7 +80,7 @@ TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersRefus
   KNOWN_BUG(277, { EXPECT_EQ(programs_[id].ending, Ending::kTunnelLost); });
 }
 
-TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersAreFull) {
+TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayIsKilledThoughTheOthersAreFull) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));
   world_.fleet_is_full = true;
@@ -103,7 +119,7 @@ TEST(Client, ItsOwnPauseDoesNotShortenAnIdleStreamsWaitInAnOutage) {
   }
   world.lose_network(1h, false);
   const auto has_ended = [&] { return world.client().ending(id).has_value(); };
-  EXPECT_FALSE(world.run(kLongestOutage - 1s, has_ended));
+  EXPECT_FALSE(world.run(kHorizon - 1s, has_ended));
   EXPECT_TRUE(world.run(7s, has_ended));
 }
 

@@ -70,7 +70,7 @@ TEST_P(Outage, ProbesKeepToTheIdleBudgetAndEndWithTheStream) {
   begin(2h);
   world_.run(1min);
   const uint64_t spent = client_.spent();
-  const Duration span = kLongestOutage - 1min - 5s;
+  const Duration span = kHorizon - 1min - 5s;
   EXPECT_FALSE(world_.run(span, [&] { return program_.ending.has_value(); }));
   EXPECT_LT(client_.spent() - spent, Scheduler().idle_budget * ratio(span, 1h));
   world_.run(5s + kLongestDeafness);
@@ -105,7 +105,7 @@ TEST_F(ClientTest, ARelayInDoubtIsSoughtByADecoyThatRests) {
   EXPECT_TRUE(echoes(id, "moved"));
 }
 
-TEST_F(ClientTest, ARelayThatWasTakenForDeadStillGetsToDeliverWhatItHadAcknowledged) {
+TEST_F(ClientTest, ARelayThatWasCutOffStillGetsToDeliverWhatItHadAcknowledged) {
   std::shared_ptr<tunnel::Tunnel> relay;
   world_.destination = [&, echo = world_.destination](const auto& tunnel, const auto& event) {
     relay = relay ? relay : tunnel;
@@ -123,7 +123,7 @@ TEST_F(ClientTest, ARelayThatWasTakenForDeadStillGetsToDeliverWhatItHadAcknowled
   }));
   const uint64_t received = relay->counters().user_bytes;
   world_.pause_relay(1min);
-  ASSERT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+  ASSERT_FALSE(world_.run(5s, [&] { return programs_[id].ending.has_value(); }));
   client_.close(id, Ending::kReset, world_.now());
   EXPECT_TRUE(echoes(open(), "elsewhere"));
   world_.run(2min);
@@ -199,24 +199,6 @@ TEST_F(OneLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {
   EXPECT_LE(longest_wait_for_news_of_a_death() / 1ms, 5000);
 }
 
-TEST_F(ClientTest, ARelayThatWasTakenForDeadIsToldSoWhenItReturns) {
-  std::shared_ptr<tunnel::Tunnel> relay;
-  world_.destination = [&](const auto& tunnel, const auto& /*event*/) { relay = tunnel; };
-  for (const Duration cut : {8s, 70s, 300s, 800s}) {
-    const StreamId id = open();
-    const Instant back = world_.now() + cut;
-    world_.pause_relay(cut);
-    ASSERT_TRUE(world_.run(8s, [&] { return programs_[id].ending.has_value(); }));
-    client_.close(id, Ending::kReset, world_.now());
-    EXPECT_TRUE(world_.run(back + 1min - world_.now(), [&] { return relay->peer_has_left(); }))
-        << cut / 1s;
-    world_.run(1min);
-    const size_t visits = flows();
-    world_.run(10min);
-    EXPECT_EQ(flows(), visits);
-  }
-}
-
 TEST_F(ClientTest, ARelayThatHasDiedDrawsFewFarewells) {
   const StreamId id = open();
   world_.kill_relay();
@@ -229,11 +211,13 @@ TEST_F(ClientTest, ARelayThatHasDiedDrawsFewFarewells) {
 }
 
 TEST_F(ClientTest, AStreamOutlivesARelayThatWasOnlyCutOff) {
-  const StreamId id = open();
-  ASSERT_TRUE(echoes(id, "before"));
-  world_.pause_relay(8s);
-  world_.run(20s);
-  KNOWN_BUG(1102, { EXPECT_EQ(programs_[id].ending, std::nullopt); });
+  for (const Duration cut : {8s, 70s, 300s, 890s}) {
+    const StreamId id = open();
+    ASSERT_TRUE(echoes(id, "before"));
+    world_.pause_relay(cut);
+    EXPECT_TRUE(echoes(open(), "elsewhere", 3s));
+    EXPECT_TRUE(echoes(id, "after", cut + 6s)) << cut / 1s;
+  }
 }
 
 TEST_F(ClientTest, ACrashThatNoRelayCanReportShowsWithinAMinute) {

@@ -404,7 +404,7 @@ TEST_F(ClientTest, StreamsFailWhenNoFlowEvenConnects) {
   route_all(Route::kBlocked);
   world_.run(60s, [&] { return client_.flow_count() == 0; });
   EXPECT_TRUE(
-      world_.run(kLongestOutage + 6s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+      world_.run(kHorizon + 6s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
 }
 
 TEST_F(ClientTest, ANewUserIsToldOfAFullStation) {

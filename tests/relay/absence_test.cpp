@@ -245,17 +245,44 @@ TEST_F(AbsenceTest, NorIfTheyLeaveNoneForAHeavyUsersStream) {
   EXPECT_EQ(resets(), 0);
 }
 
-TEST_F(AbsenceTest, OneWhoIsHeavyOnlyByItsStalledUploadsStillGetsIn) {
-  for (int count = 0; count < 12; ++count) {
+TEST_F(AbsenceTest, NoUploadGivesWayToItsOwnUserInAFullShard) {
+  for (int count = 0; count < 16; ++count) {
     abandon_an_upload();
   }
   go_on(1min);
-  const Counted others(context.stats.streams, 920);
-  const Counted firm(context.admission.firm_streams(), 920);
-  context.admission.set_descriptors(1000);
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 1;
+  context.settings = settings_of(fleet);
   connect();
-  EXPECT_EQ(client->ending(id), std::nullopt);
-  EXPECT_EQ(resets(), 1);
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit);
+  EXPECT_EQ(resets(), 0);
+}
+
+// The client resets the program at kHorizon, unless that has closed.
+TEST_F(AbsenceTest, NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram) {
+  FakeEgress::Peer& request = connect();
+  request.room = 0;
+  client->write(id, upload);
+  exchange();
+  const FakeEgress::Peer& finished = upload_to_a_hung_server();
+  wait(kLongestOutage);
+  EXPECT_FALSE(request.got_reset());
+  wait(kHorizon - kLongestOutage - 30s);
+  EXPECT_TRUE(request.got_reset());
+  KNOWN_BUG(3300, { EXPECT_TRUE(finished.got_reset()) << "if its program only half-closed"; });
+}
+
+TEST_F(AbsenceTest, ADestinationThatReadsOnlyOnceItHasWrittenGetsAStoppedClientsUpload) {
+  FakeEgress::Peer& peer = upload_to_a_hung_server();
+  client->leave();
+  client->close(id, Ending::kTunnelLost);
+  exchange();
+  peer.unread = Bytes(1 << 20);
+  read_on(peer, 0);
+  go_on(1min);
+  ASSERT_TRUE(peer.unread.empty());
+  read_on(peer);
+  EXPECT_TRUE(peer.received == upload);
 }
 
 TEST_F(AbsenceTest, AfterTheShardsOwnOutageUsersHaveTimeToComeBack) {
@@ -310,8 +337,8 @@ TEST_F(AbsenceTest, AStoppedClientsUploadsArriveHoweverFullItsTunnelAndItsShardA
   }
 }
 
-// A program's reset, a cut and the daily cap. The client hears of none that gives way.
-TEST_F(AbsenceTest, FailedUploadsGiveWayOnlyAsFarAsAStreamNeeds) {
+// A program's reset, a cut and the daily cap.
+TEST_F(AbsenceTest, FailedUploadsOfAUserWhoIsInTouchDoNotGiveWay) {
   for (const Ending ending : {Ending::kReset, Ending::kTunnelLost, Ending::kOverLimit}) {
     for (int count = 0; count < 6; ++count) {
       upload_to_a_hung_server();
@@ -323,9 +350,10 @@ TEST_F(AbsenceTest, FailedUploadsGiveWayOnlyAsFarAsAStreamNeeds) {
   EXPECT_EQ(resets(), 0);
   next_user();
   connect();
+  connect();
   go_on(5s);
-  EXPECT_EQ(client->ending(id), std::nullopt);
-  EXPECT_EQ(resets(), 1);
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit);
+  EXPECT_EQ(resets(), 0);
 }
 
 TEST_F(AbsenceTest, AUserInLineForWantOfMemoryGetsThatOfAnAbsentOne) {
@@ -375,13 +403,14 @@ TEST_F(AbsenceTest, SoDoesASlowOneWhoseClientTookTheRelayForDead) {
   EXPECT_EQ(peer.received.size(), upload.size());
 }
 
-TEST_F(AbsenceTest, SoDoesOneWhoseClientWithdrewTheRest) {
+TEST_F(AbsenceTest, SoDoesOneWhoseClientDiscardedTheRest) {
   FakeEgress::Peer& peer = connect();
   peer.room = 0;
   client->write(id, upload);
   exchange();
   client->write(id, as_bytes("the rest"));
-  client->withdraw(id);
+  client->discard(id);
+  client->leave();
   client->close(id, Ending::kTunnelLost);
   exchange();
   for (int line = 0; line < 10; ++line, go_on(5s)) {
@@ -413,6 +442,7 @@ TEST_F(AbsenceTest, ResetUploadsToAHungServerLeaveAQuarterOfTheirTunnelFree) {
     upload_to_a_hung_server();
     client->close(id, Ending::kReset);
   }
+  want_places(4, 4);
   go_on(tunnel::StreamEnd::kPatience - 1s);
   EXPECT_EQ(resets(), 0);
   go_on(3s);
@@ -448,7 +478,7 @@ TEST_F(AbsenceTest, TheOldestAbandonedUploadsGiveWayAtEitherEndsLimit) {
                           [](const auto& peer) { return peer.got_reset() && !peer.got_fin; }));
 }
 
-TEST_F(AbsenceTest, SoTheyDoWhenAnotherUserIsBeingRefused) {
+TEST_F(AbsenceTest, ButNotForAnotherUserWhoIsBeingRefused) {
   for (int count = 0; count < 20; ++count) {
     abandon_an_upload();
   }
@@ -459,7 +489,8 @@ TEST_F(AbsenceTest, SoTheyDoWhenAnotherUserIsBeingRefused) {
   go_on(5s);
   EXPECT_EQ(resets(), 0);
   new_user_asks();
-  EXPECT_EQ(resets(), 4);
+  EXPECT_EQ(resets(), 0);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kDescriptorLimit);
 }
 
 TEST_F(AbsenceTest, StreamsThatOpenAsThoseThatGaveWayLeaveAreCounted) {
@@ -467,9 +498,8 @@ TEST_F(AbsenceTest, StreamsThatOpenAsThoseThatGaveWayLeaveAreCounted) {
     abandon_an_upload();
   }
   go_on(1min);
-  context.admission.set_descriptors(20);
-  new_user_asks();
-  context.admission.set_descriptors(100);
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  want_places(4, 4);
   exchange(1);
   connect();
   ASSERT_EQ(resets(), 4);
@@ -482,8 +512,9 @@ TEST_F(AbsenceTest, ThoseThatGaveWayDoNotCountAgainWhenAnotherEnds) {
   }
   connect();
   go_on(1min);
-  context.admission.set_descriptors(20);
-  new_user_asks();
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  want_places(4, 4);
+  exchange(1);
   client->close(id, Ending::kReset);
   exchange(1);
   ASSERT_EQ(resets(), 5);
@@ -528,20 +559,6 @@ TEST_F(AbsenceTest, InAFullOneAnUploadGivesWayForEachStreamThatStillWaits) {
   want_places(1, 2);
   exchange();
   EXPECT_EQ(resets(), 2);
-}
-
-TEST_F(AbsenceTest, SoDoesOneForAStreamThatItsClientHadAPlaceFor) {
-  config::Fleet fleet = small_fleet();
-  fleet.limits.streams_per_tunnel = 16;
-  context.settings = settings_of(fleet);
-  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
-  for (int count = 0; count < 16; ++count) {
-    abandon_an_upload();
-  }
-  go_on(1min);
-  connect();
-  EXPECT_EQ(client->ending(id), std::nullopt);
-  EXPECT_EQ(resets(), 1);
 }
 
 }  // namespace

@@ -51,14 +51,14 @@ struct UplinkTest : SessionTest {
   bool resolver_answers = false;
 };
 
-TEST_F(UplinkTest, AStreamThatOnlyListensHearsOfALastingOutageThoughNobodyDials) {
+TEST_F(UplinkTest, AStreamThatOnlyListensShowsALastingOutageAndWaits) {
   const FakeEgress::Peer& peer = connect();
   run_for(35s);
   EXPECT_EQ(client->ending(id), std::nullopt);
   EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
-  run_for(12s);
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
-  EXPECT_TRUE(peer.got_reset());
+  run_for(2min);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_FALSE(peer.got_reset());
 }
 
 TEST_F(UplinkTest, ATrialThatFailsKeepsNoUserAway) {
@@ -84,27 +84,19 @@ TEST_F(UplinkTest, ItOutlivesAShortOne) {
   EXPECT_FALSE(peer.got_reset());
 }
 
-TEST_F(UplinkTest, WhatWasAcknowledgedIsDeliveredAfterTheError) {
+TEST_F(UplinkTest, ARequestThatTheRelayHoldsDrawsNoErrorAndArrivesLater) {
   FakeEgress::Peer& peer = connect();
   peer.room = 100;
   exchange();
   const Bytes upload = noise(20'000);
   client->write(id, upload);
   client->finish(id);
-  run_for(50s);
-  ASSERT_EQ(client->ending(id), Ending::kTunnelLost);
-  client->close(id, Ending::kReset);
-  run_for(3min);
-  EXPECT_EQ(context.stats.streams, 1);
-  ASSERT_FALSE(peer.got_reset());
-  peer.unread = noise(100'000);
-  run_for(2s);
-  ASSERT_TRUE(peer.unread.empty()) << "it may read only once it has written";
+  run_for(5min);
+  ASSERT_FALSE(client->failing(id) || peer.got_reset());
   peer.room = SIZE_MAX;
-  run_for(2s);
+  run_for(3s);
   EXPECT_EQ(peer.received, upload);
-  EXPECT_TRUE(peer.got_fin);
-  EXPECT_EQ(context.stats.streams, 0);
+  EXPECT_TRUE(peer.got_fin && client->has_receipt(id));
 }
 
 TEST_F(UplinkTest, AServerWhoseOwnBytesHadAllArrivedGetsTheFinOfAWholeUpload) {
@@ -117,38 +109,11 @@ TEST_F(UplinkTest, AServerWhoseOwnBytesHadAllArrivedGetsTheFinOfAWholeUpload) {
   client->write(id, Bytes(1000));
   client->finish(id);
   run_for(55s);
-  ASSERT_EQ(client->ending(id), Ending::kTunnelLost);
+  ASSERT_FALSE(client->failing(id));
   peer.room = SIZE_MAX;
   run_for(2s);
   EXPECT_EQ(peer.received.size(), 1000);
   EXPECT_TRUE(peer.got_fin && !peer.got_reset());
-}
-
-TEST_F(UplinkTest, AFinAloneIsStillDeliveredAfterTheError) {
-  FakeEgress::Peer& peer = connect();
-  peer.lacks_only_the_fin = true;
-  client->finish(id);
-  run_for(2min);
-  ASSERT_EQ(client->ending(id), Ending::kTunnelLost);
-  EXPECT_NE(peer.listener, nullptr);
-  peer.lacks_only_the_fin = false;
-  run_for(2s);
-  EXPECT_EQ(peer.listener, nullptr);
-}
-
-TEST_F(UplinkTest, AFinThatNobodyTakesGivesWayOnceTheWayOutIsBack) {
-  FakeEgress::Peer& peer = connect();
-  peer.lacks_only_the_fin = true;
-  client->finish(id);
-  run_for(2min);
-  client->leave();
-  run_for(1min);
-  EXPECT_TRUE(context.sessions.hoarders().empty());
-  decoys_answer = true;
-  run_for(2min);
-  ASSERT_NE(peer.listener, nullptr);
-  context.sessions.make_room([&] { return context.stats.streams > 0; }, now, session->id());
-  EXPECT_EQ(peer.listener, nullptr);
 }
 
 struct BlockedUpload : UplinkTest {
@@ -175,36 +140,23 @@ TEST_F(BlockedUpload, WhatTheClientStillHoldsArrivesAfterALongOutage) {
   EXPECT_TRUE(peer.got_fin);
 }
 
-TEST_F(BlockedUpload, ItsClientHearsOfTheOutageWithinAMinute) {
-  run_for(1min);
-  EXPECT_TRUE(client->is_stranded(id));
+TEST_F(BlockedUpload, ItFailsOnlyOnceItsSocketHas) {
+  run_for(10min);
+  EXPECT_FALSE(client->failing(id));
+  peer.sent_reset = true;
+  peer.become(Socket::State::kOpen, now);
+  run_for(1s);
+  EXPECT_EQ(client->ending(id), Ending::kReset);
+  EXPECT_EQ(peer.listener, nullptr);
 }
 
-TEST_F(BlockedUpload, OnceItIsWithdrawnJustWhatWasAcknowledgedArrives) {
-  run_for(1min);
-  const size_t acknowledged = upload.size() - client->unacknowledged(id);
-  ASSERT_LT(acknowledged, upload.size());
-  client->withdraw(id);
-  client->close(id, Ending::kReset);
-  run_for(3min);
-  EXPECT_TRUE(client->settled());
-  peer.unread = noise(100'000);
-  run_for(1min);
-  ASSERT_TRUE(peer.unread.empty()) << "it may read only once it has written";
-  peer.room = SIZE_MAX;
-  run_for(2s);
-  upload.resize(acknowledged);
-  EXPECT_TRUE(peer.received == upload);
-  EXPECT_TRUE(peer.got_reset() && !peer.got_fin);
-}
-
-TEST_F(UplinkTest, ASlowUploadIsLeftToAClientThatCanDecide) {
+TEST_F(UplinkTest, ASlowUploadGoesOn) {
   client->send_message(tunnel::MessageType::kPlaces, Writer().u32(512).view());
   const FakeEgress::Peer& peer = connect();
   for (int second = 0; second < 100; ++second, run_for(1s)) {
     client->write(id, Bytes(10));
   }
-  EXPECT_TRUE(client->is_stranded(id));
+  EXPECT_FALSE(client->failing(id));
   EXPECT_EQ(peer.received.size(), 1000);
 }
 
@@ -222,8 +174,6 @@ TEST_F(UplinkTest, OnlyALackOfPortsSendsAStreamElsewhere) {
 }
 
 TEST_F(UplinkTest, ASlowReaderGetsWhatHasArrivedAndExcusesNothing) {
-  connect();
-  const tunnel::StreamId chat = id;
   FakeEgress::Peer& download = connect();
   exchange();
   const Bytes sent = download.unread = noise(20 << 20);
@@ -234,13 +184,12 @@ TEST_F(UplinkTest, ASlowReaderGetsWhatHasArrivedAndExcusesNothing) {
     taken += client->peek(id).size();
     client->consume(id, client->peek(id).size());
   }
-  EXPECT_EQ(client->ending(chat), Ending::kTunnelLost);
-  for (int turn = 0; turn < 10'000 && !client->ending(id); ++turn) {
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+  for (int turn = 0; turn < 10'000 && taken < sent.size(); ++turn) {
     run_for(50ms);
     taken += read().size();
   }
   EXPECT_EQ(taken, sent.size());
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
 }
 
 TEST_F(UplinkTest, AQuietStreamThatWorksTroublesNoDecoyAndOutlivesAFirewall) {
@@ -254,16 +203,6 @@ TEST_F(UplinkTest, AQuietStreamThatWorksTroublesNoDecoyAndOutlivesAFirewall) {
   run_for(2min);
   EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
   EXPECT_FALSE(peer.got_reset());
-}
-
-TEST_F(UplinkTest, ADestinationWhoseWindowIsShutIsNotSilentUntilItIsAsked) {
-  FakeEgress::Peer& peer = connect();
-  peer.is_seldom_asked = true;
-  run_for(2min);
-  EXPECT_EQ(client->ending(id), std::nullopt);
-  peer.is_seldom_asked = false;
-  run_for(5s);
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
 }
 
 TEST_F(UplinkTest, ANewAssociationGoesElsewhereThoughNobodyHasDialled) {
@@ -427,7 +366,7 @@ struct TwoFamilies : UplinkTest {
   Socket::State ipv6 = kOpen;
 };
 
-TEST_F(TwoFamilies, AStreamHearsThatItsOwnFamilyIsCutOff) {
+TEST_F(TwoFamilies, AStreamShowsThatItsOwnFamilyIsCutOffAndWaits) {
   ASSERT_EQ(dial("3ffe::1"), std::nullopt);
   const tunnel::StreamId other = id;
   ASSERT_EQ(dial("198.18.0.1"), std::nullopt);
@@ -436,7 +375,7 @@ TEST_F(TwoFamilies, AStreamHearsThatItsOwnFamilyIsCutOff) {
   EXPECT_EQ(client->ending(id), std::nullopt);
   EXPECT_EQ(context.uplink.outage(), Outage::kIpv4);
   run_for(15s);
-  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(client->ending(id), std::nullopt);
   EXPECT_EQ(client->ending(other), std::nullopt);
   ipv4 = kOpen;
   run_for(1s);

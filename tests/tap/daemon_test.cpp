@@ -153,7 +153,7 @@ TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsGone) {
     return !tagged.empty() && tagged[0].header.to.node != 12 &&
            tagged[0].as<Tagged>().home == Tagged::Home::kGone;
   };
-  silent = {12};
+  silent = refusing = {12};
   run(kLongestAbsence);
   EXPECT_FALSE(goes_elsewhere());
   run(kRelayGone - kLongestAbsence + kSilence);
@@ -167,6 +167,7 @@ TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsGone) {
 }
 
 TEST_F(Fleet, ARelayIsNotGoneWhileAnotherTapHearsIt) {
+  refusing = {12};
   arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
     return from != 12 || to.address.bytes[15] != 1;
   };

@@ -62,6 +62,12 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
     } while (!in_flight.empty());
   }
 
+  void probe(uint16_t relay, const Endpoint& /*control_port*/) override {
+    if (refusing.contains(relay)) {
+      refusals.push_back(relay);
+    }
+  }
+
   void run(Duration time) {
     for (const Instant end = now + time; now < end; now += 1ms) {
       for (auto& [id, relay] : relays) {
@@ -77,6 +83,9 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
       for (auto& [id, tap] : taps) {
         if (id != daemonless) {
           tap->handle_timer(now + ahead[id]);
+          for (const uint16_t relay : std::exchange(refusals, {})) {
+            tap->handle_probe_answer(relay, false, now + ahead[id]);
+          }
         }
       }
       deliver();
@@ -165,6 +174,9 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   // Relays that accept no new tunnel.
   std::set<uint16_t> full;
   std::set<uint16_t> silent;
+  // Relays whose kernels refuse a tap's probes.
+  std::set<uint16_t> refusing;
+  std::vector<uint16_t> refusals;
   uint16_t lagging = 0;
   std::vector<MockRelay::Datagram> in_flight;
   size_t to_client = 0;

@@ -77,28 +77,56 @@ TEST_F(QuietRelay, KeepsItsFlowsForASecondWhileItsKernelAnswers) {
   EXPECT_TRUE(lost_its_flow());
 }
 
-TEST_F(QuietRelay, KeepsItsTunnelsUntilItIsKilledOrLosesPowerInMidStall) {
-  for (const std::optional<bool> answer : {std::optional(false), std::optional<bool>()}) {
+TEST_F(QuietRelay, KeepsItsTunnelsUntilItIsKilledInMidStall) {
+  stay_quiet(3 * kRelayGone, true, 2);
+  EXPECT_FALSE(lost_its_tunnels());
+  stay_quiet(kRelayGone + kSilence, false);
+  EXPECT_TRUE(lost_its_tunnels());
+}
+
+// It may be cut off, or be paused with a full accept queue. Or it has lost power, and then boots.
+TEST_F(QuietRelay, KeepsItsTunnelsThroughAnySilenceUntilItsKernelRefuses) {
+  for (const Duration stall : {0s, 5s}) {
     silent = {kFirstRelay};
-    stay_quiet(3 * kRelayGone, true, 2);
+    stay_quiet(stall, true);
+    stay_quiet(20s, std::nullopt);
     EXPECT_FALSE(lost_its_tunnels());
-    stay_quiet(kRelayGone + kSilence, answer);
+    stay_quiet(600ms, false);
     EXPECT_TRUE(lost_its_tunnels());
     silent = {};
     run(1s);
   }
 }
 
+TEST_F(QuietRelay, KeepsItsTunnelsAtATapThatHearsNeitherItNorAnyOtherTap) {
+  silent = {};
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from > kFirstRelay || to.address.bytes[15] != 1;
+  };
+  stay_quiet(8s, std::nullopt);
+  EXPECT_FALSE(lost_its_tunnels());
+}
+
+TEST_F(QuietRelay, LosesThemAtOnceIfItIsRemoved) {
+  stay_quiet(10s, std::nullopt);
+  fleet.relays.erase(fleet.relays.begin());
+  for (auto& [id, tap] : taps) {
+    tap->set_fleet(fleet);
+  }
+  EXPECT_TRUE(lost_its_tunnels());
+}
+
+// A firewall refuses the first tap's probe.
 TEST_F(QuietRelay, KeepsItsTunnelsWhileItsKernelAnswersAnotherTap) {
   for (const Instant end = now + 3 * kRelayGone; now < end; run(100ms)) {
     for (auto& [id, tap] : taps) {
-      if (id != 1) {
-        tap->handle_probe_answer(kFirstRelay, true, now);
+      if (id != 1 || now + 3 * kRelayGone == end + 100ms) {
+        tap->handle_probe_answer(kFirstRelay, id != 1, now);
       }
     }
   }
   EXPECT_FALSE(lost_its_tunnels());
-  run(kRelayGone + kSilence);
+  stay_quiet(kRelayGone + kSilence, false);
   EXPECT_TRUE(lost_its_tunnels());
 }
 

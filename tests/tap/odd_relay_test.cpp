@@ -9,6 +9,9 @@ namespace {
 
 class OddRelay : public Fleet {
  protected:
+  // These two are dead whenever they are silent, or are behind a firewall that says so.
+  OddRelay() { refusing = {kFirstRelay, 12}; }
+
   Shared& shared(uint16_t tap) { return *taps[tap]->tables().shared; }
 
   // The relay that gets a tagged flow, or 0.
@@ -29,15 +32,14 @@ TEST_F(OddRelay, ADeafOneGetsNoNewTunnelThoughItIsTheIdlest) {
   }
 }
 
-TEST_F(OddRelay, ADeafOneLosesItsFlowsAndThenItsTunnels) {
+TEST_F(OddRelay, ADeafOneLosesItsFlowsAndKeepsItsTunnels) {
+  refusing = {};
   hand_off();
   deaf = kFirstRelay;
   run(2 * kSilence + kOwnerSilence);
   EXPECT_THAT(received(Kind::kOrphan), testing::Not(IsEmpty()));
-  run(kLongestAbsence - 2 * kSilence - kOwnerSilence);
+  run(3 * kRelayGone);
   EXPECT_EQ(taker({kFirstRelay}), 0);
-  run(kRelayGone - kLongestAbsence + 2 * kSilence);
-  EXPECT_THAT(taker({kFirstRelay}), testing::AnyOf(12, 13));
 }
 
 TEST_F(OddRelay, AGoneOnesProbesGoToAFullOneIfNoneHasRoom) {

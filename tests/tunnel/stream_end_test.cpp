@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "known_bug.hpp"
 #include "tunnel/pair.hpp"
 
@@ -269,56 +271,6 @@ TEST_P(StreamEndTest, ASenderThatFinishedAndWentHurriesNoReader) {
   EXPECT_TRUE(settled()) << "though the reader never closed";
 }
 
-TEST_P(StreamEndTest, OneThatWasDismissedHasGoneOnceItFinishes) {
-  sender_.rule.dismiss();
-  run(5min);
-  EXPECT_EQ(sender_.ending, std::nullopt);
-  from_.sent_fin = true;
-  run(StreamEnd::kPatience - 1s);
-  EXPECT_TRUE(from_.closed && to_.got_fin);
-  EXPECT_EQ(reader_.ending, std::nullopt);
-  run(2s);
-  EXPECT_TRUE(settled()) << "though the other side never closed";
-}
-
-TEST_P(StreamEndTest, OneThatWasDismissedLosesNothingEitherWay) {
-  from_.unread = kMuch;
-  from_.queued = 1000;
-  from_.sent_fin = true;
-  from_.appetite = to_.appetite = 0;
-  sender_.rule.dismiss();
-  run(5min);
-  to_.appetite = kMuch;
-  run(5min);
-  EXPECT_EQ(to_.got, kMuch);
-  EXPECT_EQ(sender_.ending, std::nullopt);
-  from_.appetite = 1000;
-  run(StreamEnd::kPatience + 1s);
-  EXPECT_TRUE(from_.closed && settled());
-}
-
-TEST_P(StreamEndTest, OneThatWasDismissedWhileItSendsGetsItsFinAtOnce) {
-  from_.unread = kMuch;
-  to_.appetite = 0;
-  sender_.rule.dismiss();
-  run(100ms);
-  EXPECT_TRUE(from_.got_fin);
-}
-
-TEST_P(StreamEndTest, OneThatWasDismissedWhenItHadFinishedGetsItsFinOnceAllIsDelivered) {
-  from_.unread = kMuch;
-  from_.inside.finished = true;
-  to_.appetite = 0;
-  sender_.rule.dismiss();
-  run(1min);
-  EXPECT_FALSE(from_.got_fin);
-  from_.sent_fin = true;
-  to_.appetite = kMuch;
-  run(20s);
-  EXPECT_EQ(to_.got, kMuch);
-  EXPECT_TRUE(from_.got_fin);
-}
-
 TEST_P(StreamEndTest, WhatIsSentToOneThatWentIsAnError) {
   from_.unread = kMuch;
   from_.sent_fin = from_.sent_reset = true;
@@ -517,64 +469,119 @@ TEST_P(Player, NorToASiteThatHasReset) {
   KNOWN_BUG(1329, { EXPECT_EQ(reader_.ending, Ending::kReset); });
 }
 
-// The relay has lost its way out during an upload.
-class Stranded : public StreamEndTest {
- protected:
-  void strand(size_t upload, const Connection::Insight& program) {
-    from_.unread = upload;
-    from_.inside = program;
-    to_.appetite = 0;
-    run(10s);
-    pair_.relay->announce_stranding(1);
-    run(1s);
+// Six things happen to a stream, in every order. An end may be clean only if nothing was lost.
+TEST_P(StreamEndTest, InNoOrderDoesACutLookCleanOrAStreamStayOpen) {
+  enum Step : uint8_t { kOneFinishes, kOtherFinishes, kOneReads, kOtherReads, kSends, kFault };
+  for (const bool is_lost : {false, true}) {
+    std::array steps{kOneFinishes, kOtherFinishes, kOneReads, kOtherReads, kSends, kFault};
+    do {
+      Pair pair{kLimits, kLimits};
+      const auto flow = pair.flow();
+      pair.client->open(kSomewhere);
+      flow->up.carry(100);
+      std::array ends{End{*pair.client}, End{*pair.relay}};
+      End& one = ends[GetParam() == Role::kClient ? 0 : 1];
+      End& other = ends[GetParam() == Role::kClient ? 1 : 0];
+      one.outsider.appetite = other.outsider.appetite = 0;
+      size_t sent = one.outsider.unread = other.outsider.unread = 100;
+      const auto settle = [&] {
+        for (int round = 0; round < 6; ++round) {
+          one.step(now_);
+          other.step(now_);
+          if (!one.lost) {
+            flow->up.carry(500, now_);
+            flow->down.carry(500, now_);
+          }
+        }
+      };
+      for (const Step step : steps) {
+        one.outsider.sent_fin |= step == kOneFinishes && !one.outsider.sent_reset;
+        other.outsider.sent_fin |= step == kOtherFinishes;
+        one.outsider.appetite += step == kOneReads ? 1000 : 0;
+        other.outsider.appetite += step == kOtherReads ? 1000 : 0;
+        if (step == kSends && !one.outsider.sent_fin && !one.outsider.sent_reset) {
+          one.outsider.unread += 50;
+          sent += 50;
+        }
+        one.lost = other.lost |= step == kFault && is_lost;
+        one.outsider.sent_reset |= step == kFault && !is_lost;
+        settle();
+      }
+      SCOPED_TRACE(testing::PrintToString(steps) + (is_lost ? " lost" : " reset"));
+      ASSERT_TRUE(one.ending && other.ending);
+      if (other.outsider.got_fin) {
+        EXPECT_TRUE(one.outsider.sent_fin);
+        EXPECT_EQ(other.outsider.got, sent);
+      }
+      if (one.outsider.closed) {
+        EXPECT_EQ(other.outsider.got, sent);
+      }
+      if (other.outsider.closed) {
+        EXPECT_EQ(one.outsider.got, 100);
+      }
+      if (!is_lost) {
+        EXPECT_EQ(other.outsider.got, sent);
+        EXPECT_TRUE(pair.client->settled() && pair.relay->settled());
+      }
+      if (steps.back() == kFault) {
+        EXPECT_TRUE(one.ending == Ending::kFinished && other.ending == Ending::kFinished);
+      }
+    } while (std::ranges::next_permutation(steps).found);
   }
+}
 
-  void expect_whole_when_the_way_is_back() {
-    from_.sent_fin = true;
-    to_.appetite = kMuch;
-    run(20s);
-    EXPECT_EQ(to_.got, kMuch);
-    EXPECT_TRUE(to_.got_fin);
+// Each set of events is reported until nothing changes, as advance() does.
+template <typename Table>
+void expect_every_order_to_agree() {
+  const size_t count = Table::kNext[0].size();
+  for (unsigned set = 0; set < 1U << count; ++set) {
+    std::vector<size_t> events;
+    for (size_t event = 0; event < count; ++event) {
+      if ((set >> event & 1) != 0) {
+        events.push_back(event);
+      }
+    }
+    std::set<typename Table::State> results;
+    do {
+      auto state = Table::kOpen;
+      for (size_t step = 0; step < count * events.size(); ++step) {
+        const auto next = Table::kNext[state][events[step % events.size()]];
+        EXPECT_GE(next, state) << "nothing is undone";
+        state = next;
+      }
+      results.insert(state);
+    } while (std::ranges::next_permutation(events).found);
+    EXPECT_EQ(results.size(), 1) << set;
   }
-};
-
-INSTANTIATE_TEST_SUITE_P(Upward, Stranded, testing::Values(Role::kClient));
-
-TEST_P(Stranded, AProgramThatIsBlockedGetsItsError) {
-  strand(kMuch, {.unread = 0});
-  EXPECT_EQ(sender_.ending, Ending::kReset);
 }
 
-TEST_P(Stranded, SoDoesOneThatHasHalfClosed) {
-  strand(kMuch, {.unread = 0, .finished = true});
-  EXPECT_EQ(sender_.ending, Ending::kReset);
+TEST(EndStates, TheOrderOfEventsDoesNotMatter) {
+  expect_every_order_to_agree<Sending>();
+  expect_every_order_to_agree<Receiving>();
 }
 
-TEST_P(Stranded, SoDoesOneElsewhereThatHasBeenReadToTheLast) {
-  strand(100, {});
-  EXPECT_EQ(sender_.ending, Ending::kReset);
-}
-
-TEST_P(Stranded, SoDoesOneElsewhereThatIsBlocked) {
-  strand(kMuch, {});
-  KNOWN_BUG(1108, { EXPECT_EQ(sender_.ending, Ending::kReset); });
-}
-
-TEST_P(Stranded, OneThatHasClosedLosesNothing) {
-  strand(kMuch, {.unread = 0, .finished = true, .closed = true});
-  expect_whole_when_the_way_is_back();
-}
-
-TEST_P(Stranded, NorDoesOneThatHasSeenTheEndAndSoReadsNoMore) {
-  to_.sent_fin = true;
-  run(1s);
-  strand(kMuch, {.unread = 0, .finished = true});
-  expect_whole_when_the_way_is_back();
-}
-
-TEST_P(Stranded, NorDoesOneElsewhereWhoseCloseWaitsBehindItsBytes) {
-  strand(kMuch, {});
-  expect_whole_when_the_way_is_back();
+TEST(Discard, NeitherALostByteNorALostFinIsSentAgain) {
+  for (const bool bytes_arrive : {false, true}) {
+    Pair pair;
+    const StreamId id = pair.client->open(kSomewhere).value();
+    auto flow = pair.flow();
+    flow->up.carry(100);
+    pair.client->write(id, as_bytes("order"));
+    if (bytes_arrive) {
+      flow->up.carry(100);
+    }
+    pair.client->finish(id);
+    Bytes lost(100);
+    flow->client.seal(flow->up.sealed(), lost, Instant());
+    pair.client->discard(id);
+    pair.client->close(id, Ending::kTunnelLost);
+    flow = nullptr;
+    flow = pair.flow();
+    flow->up.carry(200);
+    EXPECT_EQ(pair.relay->unconsumed(id), bytes_arrive ? 5 : 0);
+    EXPECT_FALSE(pair.relay->received_whole(id));
+    EXPECT_TRUE(pair.relay->failing(id));
+  }
 }
 
 }  // namespace

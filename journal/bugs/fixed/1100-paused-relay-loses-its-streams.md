@@ -15,6 +15,6 @@
 **Cost.** A relay that hangs for good keeps its open streams waiting until it is restarted, or for 15 minutes. New streams go elsewhere at once.
 After a real crash a client with such a gap starts some 50 more visits, ever more seldom. A destination may get an upload's end minutes after its program was reset.
 
-**What is left.** A relay that is cut off from all taps for over 3 s loses its streams, though no acknowledged byte: [bug 1102](../open/1102-cut-off-relay-loses-its-streams.md). A tap whose daemon starts during the pause is [bug 1103](1103-new-daemon-gives-a-paused-relay-up.md).
+**What is left.** A relay that is cut off from all taps for over 3 s loses its streams, though no acknowledged byte: [bug 1102](1102-cut-off-relay-loses-its-streams.md). A tap whose daemon starts during the pause is [bug 1103](1103-new-daemon-gives-a-paused-relay-up.md).
 
 **Tests.** `QuietRelay.KeepsItsTunnelsUntil*` and `ClientTest.ARelayThatWasTakenForDead*`.

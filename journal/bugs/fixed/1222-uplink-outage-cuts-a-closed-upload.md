@@ -9,7 +9,7 @@
 **Fix.** An upload that is backed up at the relay, and has not arrived whole, is not ended.
 To ask instead whether the client had announced more bytes was tried, and changed nothing in the test.
 
-**Cost.** A program that does still wait for such an upload hears late again: [bug 1108](../open/1108-blocked-upload-hears-late.md).
+**Cost.** A program that does still wait for such an upload hears late again: [bug 1108](1108-blocked-upload-hears-late.md).
 A slow upload was still cut: [bug 1301](1301-slow-closed-upload-is-cut.md).
 
 **Test.** `BlockedUpload.WhatTheClientStillHoldsArrivesAfterALongOutage`.

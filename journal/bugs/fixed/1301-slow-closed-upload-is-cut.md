@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 1222](1222-uplink-outage-cuts-a-closed-upload.md) spared an upload only once it had filled the relay's socket.
 
-**Fix.** That of [bug 1108](../open/1108-blocked-upload-hears-late.md): the relay ends no stream of which the client may hold more.
+**Fix.** That of [bug 1108](1108-blocked-upload-hears-late.md): the relay ends no stream of which the client may hold more.
 
 **Left.** A client of 0.5.0 cannot decide, so for it the relay guesses as before.
 

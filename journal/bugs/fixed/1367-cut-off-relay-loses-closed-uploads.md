@@ -1,6 +1,6 @@
 # Bug 1367: a relay's cut lost uploads whose programs had closed
 
-**Found by** a developer (a model), on the running programs, beside [bug 1102](../open/1102-cut-off-relay-loses-its-streams.md).
+**Found by** a developer (a model), on the running programs, beside [bug 1102](1102-cut-off-relay-loses-its-streams.md).
 
 **How it showed.** A relay was cut off for 24 s. Two programs wrote 1 KB and 1 MB meanwhile, and closed with no error. Their servers got no byte, though nothing had crashed.
 

@@ -16,6 +16,6 @@ A relay with a gap ignores the notice, since it has acknowledged the bytes beyon
 **Plain TCP,** in the lab, once each: the request arrived after outages of 30 and 60 s, and not after 90 or 150 s. So the proxy does worse only in outages of over a minute.
 
 **Why no rule can do both.** A program that gives a request up writes, waits and closes. So does one that logs a line. The proxy gets the same bytes and the same FIN from both, at the same times, and must drop the one's and deliver the other's.
-Where the proxy itself gives the error, it does withdraw the request ([bug 1780](1780-a-request-arrives-after-its-error.md)).
+Where the proxy itself gives the error, the request does not arrive ([bug 1780](../fixed/1780-a-request-arrives-after-its-error.md)).
 
 **Test,** expected to fail: `AbandonedUploads.ARequestThatWasGivenUp*`.

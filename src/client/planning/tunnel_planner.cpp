@@ -137,7 +137,7 @@ Duration TunnelPlanner::pause(Instant now) const {
   }
   const Duration interval =
       kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
-  if (session.streams.empty() || session.out_of_reach != kNever) {
+  if (session.streams.empty()) {
     return std::max(interval, back_off);
   }
   if (session.is_in_outage(now)) {

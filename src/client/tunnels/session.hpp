@@ -25,15 +25,6 @@ inline constexpr Duration kLongestStall = 45s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {
-  // What a greeting has said of it.
-  enum class News : uint8_t {
-    kNone,
-    // Another relay's: no tap hears its own, which has crashed or is cut off.
-    kOutOfReach,
-    // Its own relay does not know it.
-    kForgotten,
-  };
-
   Session(const tunnel::Greeting& heard, const tunnel::Secret& secret, Instant now)
       : greeting(heard),
         tunnel(std::make_shared<tunnel::Tunnel>(tunnel::Role::kClient, secret, kLimits)),
@@ -59,7 +50,7 @@ struct Session {
   // A tunnel that was not needed has been dropped by then, and only its flow still hears that.
   void confirm_greeting() {
     if (const auto old = replaces.lock(); old && tunnel->last_heard() >= greeted) {
-      old->news = std::max(old->news, old->home() == home() ? News::kForgotten : News::kOutOfReach);
+      old->is_gone = true;
       replaces.reset();
     }
   }
@@ -68,7 +59,7 @@ struct Session {
     constexpr int64_t kFew = 64;
     return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
   }
-  [[nodiscard]] bool seems_dead() const { return doubted != kNever || news != News::kNone; }
+  [[nodiscard]] bool seems_dead() const { return doubted != kNever || is_gone; }
   [[nodiscard]] bool takes_streams() const {
     return !seems_dead() && !draining && !lost && !avoided_until;
   }
@@ -112,10 +103,9 @@ struct Session {
     StreamId newest = 0;
     size_t waiting = 0;
   } places_asked;
-  // Until Sessions::review() has acted on it.
-  News news = News::kNone;
-  // When its streams were last cut because no tap hears its relay, unless that has spoken since.
-  Instant out_of_reach = kNever;
+  // A relay has said so: its own, which has restarted, or another, to which taps turn only once
+  // its own is dead or has been removed.
+  bool is_gone = false;
   bool lost = false;
   // When it was lost.
   Instant lost_at{};

@@ -14,8 +14,6 @@ constexpr Duration kHaste = 1400ms;
 constexpr Duration kLongestIdle = 120s;
 // A user with streams will soon open more, so another tunnel is sought before any waits for it.
 constexpr Duration kSeekInDoubt = 2s;
-// By then each stream that was cut has had a look at its program.
-constexpr Duration kTimeToSpare = 100ms;
 constexpr size_t kMostUntold = 4;
 
 // Whether the relay's latest word, which came on `flow`, was spoken after it seemed dead. On a
@@ -33,7 +31,7 @@ bool given_up(const Session& session, Instant now) {
     return session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle;
   }
   const Instant since = std::min(session.silent_since(), session.unsettled_since);
-  return since < now - (session.tunnel->has_confirmed_stream() ? kLongestOutage : kLongestStall);
+  return since < now - (session.tunnel->has_confirmed_stream() ? kHorizon : kLongestStall);
 }
 
 void note_progress(Session& session, Instant now) {
@@ -82,7 +80,7 @@ void Sessions::handle_word(const Flow& flow, Instant now) {
       // The word may come long after the refusals have ended.
       decoys_.record(FalseAlarm{std::min(now, session.doubted + kLastWords)});
     }
-    session.doubted = session.out_of_reach = kNever;
+    session.doubted = kNever;
   }
 }
 
@@ -145,15 +143,7 @@ void Sessions::review(Instant now) {
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);
-    // Programs must hear of a crash at once.
-    if (session->news == Session::News::kOutOfReach) {
-      session->news = Session::News::kNone;
-      session->out_of_reach = now;
-      session->draining = true;
-      streams_.cut(*session);
-    }
-    if (unused || session->news != Session::News::kNone || given_up(*session, now) ||
-        (session->out_of_reach != kNever && !has_bytes_at_stake(*session, now))) {
+    if (unused || session->is_gone || given_up(*session, now)) {
       lose(*session);
     }
   }
@@ -166,13 +156,6 @@ void Sessions::review(Instant now) {
   }
 }
 
-// A relay that was only cut off can deliver what it has acknowledged beyond a gap only if that is
-// filled. And a program that has closed would never hear that its upload was dropped.
-bool Sessions::has_bytes_at_stake(const Session& session, Instant now) const {
-  return session.tunnel->has_gaps() || streams_.any_spared(session) ||
-         (!session.streams.empty() && now - session.out_of_reach < kTimeToSpare);
-}
-
 void Sessions::drop_lost(Instant now) {
   for (const auto& session : sessions_) {
     if (session->lost) {
@@ -182,8 +165,7 @@ void Sessions::drop_lost(Instant now) {
   }
   std::erase_if(sessions_, [](const auto& session) { return session->lost; });
   std::erase_if(untold_, [&](const auto& session) {
-    return !session->tunnel->owes_farewell() || session->tunnel->broken() ||
-           session->news == Session::News::kForgotten ||
+    return !session->tunnel->owes_farewell() || session->tunnel->broken() || session->is_gone ||
            now - std::min(session->last_heard(), session->lost_at) > kLongestOutage;
   });
   untold_.resize(std::min(untold_.size(), kMostUntold));

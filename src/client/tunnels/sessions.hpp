@@ -40,7 +40,6 @@ class Sessions {
   void review(Instant now);
 
  private:
-  [[nodiscard]] bool has_bytes_at_stake(const Session& session, Instant now) const;
   void drop_lost(Instant now);
   void doubt(Session& session, Instant now);
 

@@ -187,11 +187,6 @@ void Streams::handle_loss(Session& session) {
   if (!session.tunnel->settled()) {
     session.tunnel->leave();
   }
-  cut(session);
-  session.streams.clear();
-}
-
-void Streams::cut(const Session& session) {
   for (const auto& [within, id] : absl::btree_map<tunnel::StreamId, StreamId>(session.streams)) {
     if (const Stream& stream = streams_.at(id); stream.ready) {
       fail(id, stream.failure.value_or(tunnel::Ending::kTunnelLost));
@@ -199,11 +194,7 @@ void Streams::cut(const Session& session) {
       go_on_without(id, session);
     }
   }
-}
-
-bool Streams::any_spared(const Session& session) const {
-  return std::ranges::any_of(session.streams,
-                             [&](const auto& entry) { return !streams_.at(entry.second).failure; });
+  session.streams.clear();
 }
 
 void Streams::go_on_without(StreamId id, const Session& session) {
@@ -313,20 +304,11 @@ std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
 std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
                                                tunnel::Connection& program, Instant now) {
   Stream& stream = streams_.at(id);
-  const bool has_aborted = program.broken() && !program.has_finished();
-  if (stream.failure && stream.awaits_relay() && !stream.tunnel().has_receipt(stream.id()) &&
-      !has_aborted && !end.can_be_told(program)) {
-    stream.failure.reset();
-  }
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
-  // A program that reads its error may ask again, so its request must not arrive once the relay is
-  // back. One that has only ever written may close without seeing the error, and one that has
-  // half-closed may be a forwarder, such as ssh, whose own program has closed.
-  const bool reads = stream.unanswered && !program.has_finished();
-  if (ending && stream.failure == tunnel::Ending::kTunnelLost && reads &&
-      end.can_be_told(program)) {
-    stream.tunnel().withdraw(stream.id());
+  // An error is final. A program that has closed gets none, so a farewell may carry its last bytes.
+  if (ending && stream.failure && !program.broken() && !program.insight().closed) {
+    stream.tunnel().discard(stream.id());
   }
   stream.finished = stream.tunnel().finished(stream.id());
   return ending;

@@ -61,11 +61,7 @@ class Streams {
   // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
   // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
   void hold_starved(const Shortage& shortage, Instant now);
-  // Its streams that are ready fail, and the others go on without it. Unless it is lost, advance()
-  // then spares the uploads of programs that may have closed.
-  void cut(const Session& session);
-  [[nodiscard]] bool any_spared(const Session& session) const;
-  // The same, and its relay is to be told.
+  // Its streams that are ready fail, the others go on without it, and its relay is to be told.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
   void collect_events(Session& session, Instant now);
@@ -115,10 +111,6 @@ class Streams {
     [[nodiscard]] bool has_dial_in(const Session* session) const {
       return std::ranges::any_of(dials,
                                  [&](const Dial& dial) { return dial.session.get() == session; });
-    }
-    [[nodiscard]] bool awaits_relay() const {
-      const Session& session = *dials.at(0).session;
-      return session.out_of_reach != kNever && !session.lost;
     }
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {

@@ -190,24 +190,12 @@ void Session::update_gauges(Instant now) {
   const size_t count =
       deserted(now) ? streams_.size() : tunnel_->stream_count() - tunnel_->evicted_count();
   counted_streams_.set(count);
-  const bool hoards =
-      !stalled_.empty() && (deserted(now) || streams_.size() >= Admission::kStreamsOfALightUser);
-  list_as_hoarder(hoards ? stalled_.front().second : kNever);
   // A client that is idle or cut off looks as if it had gone. It keeps its tunnel, and nobody out.
   placeless_.set(place_ != Place::kHeld || is_absent(now) ? 1 : 0);
   if (!is_absent(now)) {
     absence_.reset();
   }
-  firm_streams_.set(absence_ ? 0 : count - std::min(count, hoards ? stalled_.size() : 0));
-}
-
-void Session::list_as_hoarder(Instant since) {
-  if (since != hoards_since_) {
-    context_.sessions.hoarders().erase({std::exchange(hoards_since_, since), id_});
-    if (since != kNever) {
-      context_.sessions.hoarders().emplace(since, id_);
-    }
-  }
+  firm_streams_.set(absence_ ? 0 : count);
 }
 
 void Session::review_absence(Instant now) {
@@ -282,16 +270,9 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
 }
 
 bool Session::find_room_for_stream(Instant now) {
-  if (!context_.admission.has_room_for_stream(*context_.settings, streams_.size() - stalled_.size(),
+  if (streams_.size() >= context_.settings->fleet().limits.streams_per_tunnel ||
+      !context_.admission.has_room_for_stream(*context_.settings, streams_.size(),
                                               Admission::Held::kFirmly)) {
-    return false;
-  }
-  // Leftovers hold places that the client takes for free.
-  const size_t most = context_.settings->fleet().limits.streams_per_tunnel;
-  while (streams_.size() >= most && streams_.size() - stalled_.size() < most) {
-    drop_stalled_upload(now);
-  }
-  if (streams_.size() >= most) {
     return false;
   }
   const auto lacks_room = [this] {
@@ -363,11 +344,10 @@ size_t Session::places() const {
                           messenger_.clients_places().value_or(tunnel::Limits().streams));
 }
 
-// A client with no place left holds its streams back. One of 0.5.0 does not say so.
+// A client with no place left holds its streams back.
 // Its tunnel may be full before ours is, since it also counts streams that we are done with.
 bool Session::lacks_places() const {
-  return streams_.size() > places() * 3 / 4 &&
-         (messenger_.wants_place() || !messenger_.clients_places());
+  return streams_.size() > places() * 3 / 4 && messenger_.wants_place();
 }
 
 void Session::review_uploads(Instant now) {
@@ -390,9 +370,9 @@ void Session::review_uploads(Instant now) {
 void Session::drop_stalled_upload(Instant now) {
   const tunnel::StreamId id = stalled_.at(0).first;
   stalled_.erase(stalled_.begin());
-  update_gauges(now);
-  if (Stream& stream = *streams_.at(id); stream.has_stalled()) {
-    if (stream.give_way() && streams_.size() <= places()) {
+  if (streams_.at(id)->has_stalled()) {
+    tunnel_->evict(id);
+    if (streams_.size() <= places()) {
       messenger_.note_freed_place();
     }
     streams_.erase(id);
@@ -445,7 +425,6 @@ void Session::end() {
   surplus_.set(0);
   placeless_.set(0);
   absence_.reset();
-  list_as_hoarder(kNever);
   stalled_.clear();
   streams_.clear();
   counted_.reset();

@@ -33,8 +33,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
   // It may hold so many bytes more, whatever its seat.
   [[nodiscard]] bool may_overdraw(size_t bytes) const;
-  // Its client acts on the news that a stream is stranded.
-  [[nodiscard]] bool heeds_notices() const { return messenger_.clients_places().has_value(); }
 
   // The reason to refuse a flow that would join it, or nothing. It may always have one.
   [[nodiscard]] std::optional<Outcome> admit_flow(bool is_spare, Instant now);
@@ -59,8 +57,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   void charge_datagram(DatagramRate::Way way, size_t bytes, Instant now);
   // One turn, for the shard's queue.
   void serve(Instant now);
-  // Resets the oldest of them, unless its destination has gone on reading after all.
-  void drop_stalled_upload(Instant now);
   // Its streams are reset, as if the relay had restarted.
   void end();
   // Its work has thrown.
@@ -77,7 +73,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] size_t places() const;
   [[nodiscard]] bool lacks_places() const;
   void review_uploads(Instant now);
-  void list_as_hoarder(Instant since);
+  // Resets the oldest of `stalled_`, unless its destination has gone on reading after all.
+  void drop_stalled_upload(Instant now);
   void take_place(Instant now);
   void update_gauges(Instant now);
   void review_absence(Instant now);
@@ -106,7 +103,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::vector<std::pair<tunnel::StreamId, Instant>> abandoned_;
   // Those that have then been found to stand still.
   std::vector<std::pair<tunnel::StreamId, Instant>> stalled_;
-  Instant hoards_since_ = kNever;
   Messenger messenger_;
   bool queued_ = false;
   RateLimit rate_;

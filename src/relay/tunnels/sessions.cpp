@@ -46,18 +46,13 @@ void Sessions::make_room(absl::FunctionRef<bool()> lacks, Instant now,
                          std::optional<uint64_t> asker) {
   for (size_t ended = 0; ended < kMostStreamsEnded && lacks(); ++ended) {
     auto absent = absentees_.first(false, now);
-    if (!absent && hoarders_.empty()) {
-      absent = absentees_.first(true, now);
-    }
-    if (absent && absent != asker) {
-      const std::shared_ptr<Session> session = find(*absent);
-      ended += session->tunnel()->stream_count();
-      session->end();
-    } else if (!hoarders_.empty()) {
-      find(hoarders_.begin()->second)->drop_stalled_upload(now);
-    } else {
+    absent = absent ? absent : absentees_.first(true, now);
+    if (!absent || absent == asker) {
       return;
     }
+    const std::shared_ptr<Session> session = find(*absent);
+    ended += session->tunnel()->stream_count();
+    session->end();
   }
 }
 
@@ -72,7 +67,7 @@ void Sessions::make_room_for_user(Admission& admission, const Settings& settings
 
 bool Sessions::could_lift(Outcome refusal) const {
   return (refusal == Outcome::kMemoryLimit || refusal == Outcome::kDescriptorLimit) &&
-         !(absentees_.line.empty() && hoarders_.empty());
+         !absentees_.line.empty();
 }
 
 void Sessions::send_away() {

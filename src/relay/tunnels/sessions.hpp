@@ -55,7 +55,8 @@ class Sessions {
   // Rationing has begun or ended.
   void reseat(Seats& seats, Instant now);
   // For a user who is being refused memory or descriptors at this moment, and for no other cause:
-  // ends absent users' tunnels and stalled uploads, until it no longer `lacks` room.
+  // ends absent users' tunnels, until it no longer `lacks` room. A user who is in touch loses
+  // nothing to another.
   void make_room(absl::FunctionRef<bool()> lacks, Instant now, std::optional<uint64_t> asker = {});
   // The same for a new user, unless it would be refused all the same.
   void make_room_for_user(Admission& admission, const Settings& settings, const IpAddress& source,
@@ -77,8 +78,6 @@ class Sessions {
 
   SpentTags& spent_tags() { return spent_tags_; }
   Absentees& absentees() { return absentees_; }
-  // The tunnels with uploads that may give way, by when the oldest of those stalled.
-  absl::btree_set<std::pair<Instant, uint64_t>>& hoarders() { return hoarders_; }
 
   // Room for packets that go nowhere.
   MutableBytes scratch() { return scratch_; }
@@ -90,7 +89,6 @@ class Sessions {
   };
 
   Absentees absentees_;
-  absl::btree_set<std::pair<Instant, uint64_t>> hoarders_;
   absl::btree_map<uint64_t, std::shared_ptr<Session>> table_;
   std::deque<Waiting> queue_;
   SpentTags spent_tags_;

@@ -57,10 +57,6 @@ void Stream::handle_timer(Instant now) { session_.poke(*this, now); }
 
 size_t Stream::move(size_t most, Instant now) {
   ready_ = false;
-  if (leftover_) {
-    deliver_leftover(now);
-    return 0;
-  }
   if (!socket_ && tunnel_.destination(id_).is_association()) {
     tend_association(now);
     return 0;
@@ -71,6 +67,10 @@ size_t Stream::move(size_t most, Instant now) {
   if (!socket_) {
     return 0;
   }
+  if (may_fail_at_client(now)) {
+    close(Ending::kReset);
+    return 0;
+  }
   most = std::min(most, kLongestTurn);
   const size_t uploaded = upload(most);
   const size_t downloaded = download(most, now);
@@ -78,50 +78,29 @@ size_t Stream::move(size_t most, Instant now) {
   if (uploaded == most) {
     session_.poke(*this, now);
   }
+  if (session_.deserted(now) || tunnel_.was_given_up(id_)) {
+    end_.note_client_gone();
+  }
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
-    // Only a reset that the program itself has caused may overtake acknowledged bytes, as in TCP.
-    if (end_.was_hurried() && (session_.deserted(now) || tunnel_.was_given_up(id_)) &&
-        !socket_->broken()) {
-      keep_leftover(*ending, now);
-      return uploaded + downloaded;
-    }
     close(*ending);
   }
   wake_at(std::min(end_.next_look(), next_sip_));
-  if (!closed_) {
-    review_way_out(now);
+  // The stream waits for the way out, as TCP does. What it hears only helps to judge new ones.
+  if (const auto heard = way_out_->take_doubt() ? socket_->ask_for_life(now) : std::nullopt) {
+    way_out_->note_life(family_, *heard);
   }
   return uploaded + downloaded;
 }
 
-// An error would drop what the client still holds of an upload, whose program may have gone. Only
-// the client can know that, so it is told and decides. For one that cannot, an upload that is not
-// backed up here is taken to have no such rest.
-void Stream::review_way_out(Instant now) {
-  bool ends = tunnel_.is_stranded(id_) && tunnel_.failing(id_) && tunnel_.received_all(id_);
-  if (!ends && way_out_->take_doubt() && waits_in_vain(now)) {
-    ends = tunnel_.received_all(id_) || (!session_.heeds_notices() && tunnel_.peek(id_).empty());
-    // The notice would overtake the destination's last bytes.
-    if (!ends && tunnel_.unacknowledged(id_) == 0) {
-      tunnel_.announce_stranding(id_);
-    }
-  }
-  if (ends) {
-    keep_leftover(Ending::kTunnelLost, now);
-  }
-}
-
-void Stream::keep_leftover(Ending ending, Instant now) {
-  leftover_ = std::make_unique<Leftover>(context_.stats, tunnel_, id_, now);
-  tunnel_.close(id_, ending);
-  way_out_.reset();
-  deliver_leftover(now);
+// A client that is out of touch is about to reset its programs, and no byte may follow an error.
+// A program that has finished sending or has gone may get none, so its upload goes on.
+bool Stream::may_fail_at_client(Instant now) const {
+  return session_.deserted(now) && !tunnel_.peer_has_left() && !tunnel_.received_whole(id_) &&
+         !tunnel_.program_has_gone(id_) && !tunnel_.failing(id_);
 }
 
 bool Stream::take_departure() {
-  if (delivered_ || !socket_ ||
-      !(leftover_ || tunnel_.program_has_gone(id_) || tunnel_.failing(id_) ||
-        tunnel_.peer_has_left())) {
+  if (delivered_ || !socket_ || !(tunnel_.program_has_gone(id_) || tunnel_.failing(id_))) {
     return false;
   }
   has_stalled();
@@ -129,35 +108,10 @@ bool Stream::take_departure() {
 }
 
 // A stream that waits for the relay's own way out is no fault of its destination's.
-// A leftover with no byte left waits with its FIN.
 bool Stream::has_stalled() {
-  const uint64_t delivered =
-      leftover_ ? undelivered() : tunnel_.consumed(id_) - socket_->undelivered();
-  return std::exchange(delivered_, delivered) == delivered && (undelivered() > 0 || leftover_) &&
+  const uint64_t delivered = tunnel_.consumed(id_) - socket_->undelivered();
+  return std::exchange(delivered_, delivered) == delivered && undelivered() > 0 &&
          !context_.uplink.is_cut_off(family_);
-}
-
-bool Stream::give_way() {
-  if (!leftover_) {
-    tunnel_.evict(id_);
-  }
-  return !leftover_;
-}
-
-// A user who has gone, has bytes left to read, or is done with the destination, does not wait.
-bool Stream::waits_in_vain(Instant now) {
-  if (const auto heard = socket_->ask_for_life(now)) {
-    way_out_->note_life(family_, *heard);
-  }
-  return way_out_->is_lost(now) && !session_.deserted(now) && !socket_->readable() &&
-         !socket_->is_seldom_asked() &&
-         (!socket_->has_finished() || socket_->undelivered() > 0 || !tunnel_.peek(id_).empty());
-}
-
-void Stream::deliver_leftover(Instant now) {
-  const auto next_look = leftover_->deliver(*socket_, now);
-  closed_ = !next_look;
-  wake_at(next_look.value_or(kNever));
 }
 
 void Stream::confirm(Instant now) {

@@ -3,7 +3,6 @@
 #include "relay/context.hpp"
 #include "relay/egress/dialer.hpp"
 #include "relay/tunnels/datagram_pump.hpp"
-#include "relay/tunnels/leftover.hpp"
 #include "tunnel/stream_end.hpp"
 
 namespace refract::relay {
@@ -23,18 +22,13 @@ class Stream final : private Socket::Listener, private Timed {
   [[nodiscard]] bool closed() const { return closed_; }
   // Bytes that have come from the client, and that its destination has yet to take.
   [[nodiscard]] size_t undelivered() const {
-    if (!socket_) {
-      return 0;
-    }
-    return (leftover_ ? leftover_->size() : tunnel_.unconsumed(id_)) + socket_->undelivered();
+    return socket_ ? tunnel_.unconsumed(id_) + socket_->undelivered() : 0;
   }
   // True once, when its program is first known to have gone or to have had its error.
   bool take_departure();
   // Whether its destination has taken none of the bytes that wait for it, since the last call or
   // since its program went.
   bool has_stalled();
-  // It is to be destroyed. False if it had left the tunnel before.
-  bool give_way();
   // Null unless it is an association that has been confirmed.
   [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
 
@@ -45,10 +39,7 @@ class Stream final : private Socket::Listener, private Timed {
   void confirm(Instant now);
   void open_association(Instant now);
   void tend_association(Instant now);
-  void review_way_out(Instant now);
-  bool waits_in_vain(Instant now);
-  void keep_leftover(tunnel::Ending ending, Instant now);
-  void deliver_leftover(Instant now);
+  [[nodiscard]] bool may_fail_at_client(Instant now) const;
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
   // Reads beyond what a small seat may hold, so that the destination does not lose patience.
@@ -67,8 +58,6 @@ class Stream final : private Socket::Listener, private Timed {
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<DatagramPump> pump_;
   tunnel::StreamEnd end_;
-  // With this, the stream has left the tunnel, and `id_` means nothing there.
-  std::unique_ptr<Leftover> leftover_;
   Instant next_sip_ = kNever;
   // A count that moves with what its destination takes, as of has_stalled(). Empty until then.
   std::optional<uint64_t> delivered_;

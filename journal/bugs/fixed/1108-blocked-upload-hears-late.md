@@ -1,6 +1,6 @@
 # Bug 1108: a blocked upload hears late that its relay's uplink is dead
 
-**Found by** a developer (a model), as the cost of the fix of [bug 1222](../fixed/1222-uplink-outage-cuts-a-closed-upload.md).
+**Found by** a developer (a model), as the cost of the fix of [bug 1222](1222-uplink-outage-cuts-a-closed-upload.md).
 
 **How it showed.** The uplink dies during an upload, which has no error a minute later. It waits until the relay's TCP gives up, as in 0.5.0, where that took 16 minutes.
 
@@ -14,4 +14,6 @@ Since the fix of bug 1611 the same programs wait when their relay loses power. O
 
 **Plain TCP** does no better. In the lab a blocked upload whose packets were dropped had no error after 1,000 s.
 
-**Tests.** `Stranded.*` and `BlockedUpload.*`. `Stranded.SoDoesOneElsewhereThatIsBlocked` and `AbandonedUploads.AProgramThatOnlyMayHaveClosed*` are expected to fail.
+**Closed as intended,** by [the two rules](../../decisions/final-errors.md). Every program now waits for a dead uplink as long as TCP does.
+
+**Test.** `BlockedUpload.ItFailsOnlyOnceItsSocketHas`.

@@ -1,4 +1,4 @@
-# Bug 2002: a relay that one tap still hears is given up (open)
+# Bug 2002: a relay that one tap still hears is given up
 
 **Found by** a tester (a model), on the running programs.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `RollCall::ask_about_silent_shards` skips taps that do not answer, and silence counts as long as any shard is heard. This is a wider form of bug 1102.
 
-**Fix.** None has been tried.
+**Fixed** by [the two rules](../../decisions/final-errors.md). A tap's own deafness is silence, which ends no tunnel.
 
-**Test.** None yet, but for that of bug 1102.
+**Test.** `QuietRelay.KeepsItsTunnelsAtATapThatHearsNeither*`.

@@ -1,4 +1,4 @@
-# Bug 2201: stalled uploads give way for a stream that is refused anyway (open)
+# Bug 2201: stalled uploads give way for a stream that is refused anyway
 
 **Found by** a tester (a model), on the running programs, as the rest of bug 2121.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Session::update_gauges` counts every stalled upload as able to give way, though a user keeps eleven. The memory that cannot be freed is also counted without buffers.
 
-**Fix.** None has been tried. The lead is to count those eleven and their buffers.
+**Fixed** by deleting the list of users whose stalled uploads could give way for memory or descriptors ([the decision](../../decisions/final-errors.md#uploads-that-gave-way)). The newcomer is refused.
 
-**Test.** None yet.
+**Tests.** `AbsenceTest.NoUploadGivesWayToItsOwnUserInAFullShard`, `AbsenceTest.ButNotForAnotherUser*`.

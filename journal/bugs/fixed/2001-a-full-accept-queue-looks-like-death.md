@@ -1,4 +1,4 @@
-# Bug 2001: connections to a paused relay's control port reset its users (open)
+# Bug 2001: connections to a paused relay's control port reset its users
 
 **Found by** a tester (a model), on the running programs.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Taps tell a stall from a death by a handshake with that port. A stopped process's accept queue fills, its kernel then drops SYNs, and `Liveness::count_silences` takes that for a lost machine.
 
-**Fix.** None has been tried.
+**Fixed** by [the two rules](../../decisions/final-errors.md). Probes that draw no answer no longer count as a death.
 
-**Test.** None yet.
+**Test.** `QuietRelay.KeepsItsTunnelsThroughAnySilence*`, whose kernel first accepts and then falls silent.

@@ -10,9 +10,11 @@
 
 **Cost.** Such a program's last writes no longer arrive.
 
-**Left.** A program that has read no byte may be one that writes, sleeps and closes. One that has half-closed may be a forwarder whose own program has closed. So their bytes still go. So do those of a stream with a gap, and any to a relay of 0.5.0. That is part of [bug 1361](1361-given-up-request-arrives-late.md).
+**Left.** A program that has read no byte may be one that writes, sleeps and closes. One that has half-closed may be a forwarder whose own program has closed. So their bytes still go. So do those of a stream with a gap, and any to a relay of 0.5.0. That is part of [bug 1361](../open/1361-given-up-request-arrives-late.md).
 
 **Tried for the rest.** The client withdrew the bytes of every program that it reset. The first request then no longer arrived, but a writer's and a forwarder's wanted lines were lost in silence, and both their tests failed.
 Until the reset these programs do the same, and after it their sockets can no longer be seen. So no rule can serve both.
 
-**Tests.** `AbandonedUploads.ARequestWhoseProgramGotTheError*`, the three after it, and `AbsenceTest.SoDoesOneWhoseClientWithdrewTheRest`. What is left fails as expected in `AbandonedUploads.AFirstRequestEitherArrivesOrFails`.
+**Fixed** by [the two rules](../../decisions/final-errors.md). A cut draws no error, so nothing is withdrawn. Where the client does give one, it drops the bytes that it holds.
+
+**Tests.** `AbandonedUploads.ARequestInACutArrives*`, `AbandonedUploads.AtTheCap*`, `Discard.*`.

@@ -1,0 +1,54 @@
+"""A cut of a relay's backplane resets no stream, and a loss of power does once it is known."""
+
+import random
+import ssl
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import faults, session
+from lab.plan import Options
+from lab.traffic import assets
+from lab.traffic.sites import ORIGIN
+from test_stream_ends import connect, read
+
+CUT_SECONDS = 12
+BODY = random.Random(1).randbytes(400_000)
+POST = b"POST /pay HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s" % (len(BODY), BODY)
+ANSWER = b"HTTP/1.1 204 No Content\r\n\r\n"
+
+
+def secure(lab, pool, program, destination):
+    server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.load_cert_chain(assets.key_and_chain(ORIGIN))
+    accepted = pool.submit(server.wrap_socket, destination, server_side=True)
+    client = ssl.create_default_context(cafile=lab.ca_file)
+    return client.wrap_socket(program, server_hostname="blocked.example"), accepted.result()
+
+
+def relay_of(lab, destination):
+    return lab.plan.by_address[destination.getpeername()[0]]
+
+
+def test_an_https_post_to_a_stalled_site_outlives_a_cut_and_a_loss_of_power_is_an_error():
+    with ThreadPoolExecutor(1) as pool, \
+            session.running("cut", Options(taps=1, relays=2, clients=1)) as lab:
+        program, site = secure(lab, pool, *connect(lab))
+        relay = relay_of(lab, site)
+        with program, site:
+            sent = pool.submit(program.sendall, POST)
+            assert read(site, 1)[0] == POST[:1]
+            faults.cut(lab, relay)
+            time.sleep(CUT_SECONDS)
+            other, its_site = connect(lab)
+            with other, its_site:
+                assert relay_of(lab, its_site) != relay
+            faults.heal(lab, relay)
+            assert read(site, len(POST) - 1)[0] == POST[1:]
+            sent.result()
+            site.sendall(ANSWER)
+            assert read(program, len(ANSWER))[0] == ANSWER
+
+        program, site = connect(lab)
+        with program, site:
+            faults.wipe(lab, relay_of(lab, site), down_seconds=4)
+            assert read(program) == (b"", "error")
