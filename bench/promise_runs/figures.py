@@ -161,21 +161,23 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
                 *_orphans(part, counts, lone=False), *_recovery(part, _samples(runs, "recoveries"))]
     if part == "crashes":
         return [*_orphans(part, counts, lone=True),
-                *_recovery(part, _samples(runs, "recoveries"), most=2)]
+                *_recovery(part, _samples(runs, "recoveries"), most=2),
+                Figure(f"{GOAL}{part}: longest time from a kill until a stream's error",
+                       max([0, *_samples(runs, "errors_after_kill")]), "s", at_most=5)]
     if part == "absences":
         errors = _samples(runs, "errors_after_power_loss")
         return [Figure(f"{part}: flows taken from a paused relay", counts["deposed"], at_least=1),
                 Figure(f"{part}: streams whose relay lost power", len(errors), at_least=1),
-                Figure(f"{GOAL}{part}: longest time until their error", max([0, *errors]), "s",
-                       at_most=5)]
+                Figure(f"{part}: longest time until their error", max([0, *errors]), "s"),
+                Figure(f"{GOAL}{part}: the same, from the relay's restart",
+                       max([0, *_samples(runs, "errors_after_restart")]), "s", at_most=5),
+                Figure(f"{part}: streams that outlived a cut as long",
+                       counts["streams_outlived_a_cut"], at_least=1)]
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
-    if part == "outages":
+    if part in ("outages", "egress"):
         return [Figure(f"{part}: streams that outlived one", counts["streams_outlived"],
-                       at_least=1)]
-    if part == "egress":
-        return [Figure(f"{part}: streams cut with their uplink", counts["streams_cut_with_uplink"],
                        at_least=1)]
     if part in ("crowd", "overload"):
         return [Figure(f"{part}: refused flows", counts["fallbacks_with_a_gate"], at_least=1)]

@@ -73,7 +73,7 @@ def _scheduled(draw: Draw, varied: bool = False) -> Play:
 def _recovering(draw: Draw, load: Load, lab: Lab, seconds: float) -> Verdict:
     """With no fault, the trouble is a relay's limits, and it may refuse anyone."""
     faults = draw(lab.plan, lab.plan.seed, seconds)
-    if draw is schedule.outages:
+    if draw in (schedule.outages, schedule.dead_ends):
         load = replace(load, outages=max(each.at + each.seconds for each in faults))
     verdict = trial.run(lab, faults, seconds=_LAST_SECONDS if faults else seconds,
                         settle=_SETTLE_SECONDS, traced=True, varied=True, load=load, recovers=True,
@@ -185,14 +185,15 @@ PARTS = {
     "udp": _with_aftermath(schedule.lone_tap_faults, 100, _GATED, Load(calls=True)),
     "outages": _with_aftermath(schedule.outages, 270, replace(_GATED, taps=1, routes="symmetric"),
                                _EVERYTHING),
-    # Nothing can tell a destination of a dead uplink, so its own TCP must end its wait.
-    "egress": _with_aftermath(schedule.dead_ends, 230, _GATED, replace(_EVERYTHING, give_up=50)),
+    # The destination's own TCP outlasts a dead uplink, so every stream must.
+    "egress": _with_aftermath(schedule.dead_ends, 230, _GATED, replace(_EVERYTHING, give_up=150)),
     "crowd": _with_aftermath(lambda *_: [], 100,
                              replace(_GATED, relays=1, relay_settings=("max_flows = 30",)),
                              _EVERYTHING),
     "overload": _with_aftermath(schedule.overloads, 80, replace(_GATED, relays=1), _EVERYTHING),
 }
-_SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_after_dip",
+_SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
+            "stalls", "pages_before_dip", "pages_after_dip",
             "failures_after_dip")
 
 

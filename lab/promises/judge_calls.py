@@ -1,7 +1,6 @@
 """Judges UDP from what the two ends of each association saw."""
 
 from collections import defaultdict
-from dataclasses import replace
 from itertools import pairwise
 
 from lab.promises.calls import PEERS
@@ -37,8 +36,7 @@ def _had_to_end(call: Row, troubles: Troubles) -> bool:
     span = call["start_ns"], call["end_ns"]
     relays = [troubles.relay] if troubles.relay else [each.name for each in troubles.plan.relays]
     return troubles.met(CRASHES, troubles.client, *span) or any(
-        troubles.met((*CRASHES, "resolver"), relay, *span)
-        or replace(troubles, relay=relay).lost_its_uplink(call["end_ns"]) for relay in relays)
+        troubles.met((*CRASHES, "resolver"), relay, *span) for relay in relays)
 
 
 def _kind(call: Row, arrivals: list[Row], troubles: Troubles, is_due: bool) -> str | None:

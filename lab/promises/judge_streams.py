@@ -2,7 +2,6 @@
 
 import math
 from collections import defaultdict
-from dataclasses import replace
 from itertools import pairwise
 from operator import itemgetter
 from typing import NamedTuple
@@ -11,7 +10,7 @@ from lab.plan import client_host
 from lab.promises.history import SECOND, key_of
 from lab.promises.proxy import DIRECT, PLAIN, Via
 from lab.promises.record import Record, Row
-from lab.promises.schedule import CRASHES, Fault
+from lab.promises.schedule import CRASHES, POWERLESS_SECONDS, Fault
 from lab.promises.streams import DESERTION_SECONDS
 from lab.promises.troubles import PATIENCE, Troubles
 from lab.promises.verdict import Verdict
@@ -136,9 +135,6 @@ def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], flows: list
     if any(troubles.met(CRASHES, relay, app["start_ns"], _failed(ends)) for relay in relays):
         return "streams_cut_by_crash"
     is_refusal = app["end"] == "refused" and not arrivals
-    if not is_refusal and any(replace(troubles, relay=relay).lost_its_uplink(_failed(ends))
-                              for relay in relays):
-        return "streams_cut_with_uplink"
     if _lost_its_proxy(ends, kills):
         return "streams_cut_with_proxy"
     return "streams_refused" if is_refusal else "lost"
@@ -157,13 +153,28 @@ def _recovery(streams: list[tuple[Row, str]], crash: Fault) -> float | None:
 
 
 def _time_error(ends: list[Row], crashes: list[Fault], verdict: Verdict) -> None:
-    """How long the application took to hear that the relay of its stream had lost power."""
+    """How long the application took to hear of its relay's crash, from when that could be known.
+
+    A killed relay's kernel says so at once. One with no power looks cut off until it restarts.
+    """
     app, origin = ends
     for crash in crashes:
-        if (crash.kind == "wipe" and crash.host == origin["relay"]
-                and origin["start_ns"] < crash.start_ns < app["end_ns"]):
-            verdict.note("errors_after_power_loss", (app["end_ns"] - crash.start_ns) / 1e9)
+        if crash.host == origin["relay"] and origin["start_ns"] < crash.start_ns < app["end_ns"]:
+            wait = (app["end_ns"] - crash.start_ns) / 1e9
+            if crash.kind == "wipe":
+                verdict.note("errors_after_power_loss", wait)
+                verdict.note("errors_after_restart", (app["end_ns"] - crash.end_ns) / 1e9)
+            else:
+                verdict.note("errors_after_kill", wait)
             return
+
+
+def _outlived_a_cut(ends: list[Row], faults: list[Fault]) -> bool:
+    """It was open all through a cut of its relay that was as long as a loss of power."""
+    app, origin = ends
+    return any((each.kind, each.host) == ("cut", origin["relay"])
+               and each.seconds >= POWERLESS_SECONDS and origin["start_ns"] < each.start_ns
+               and each.end_ns < app["end_ns"] for each in faults)
 
 
 def _judge_refusal(app: Row, troubles: Troubles, is_due: bool, verdict: Verdict) -> None:
@@ -187,6 +198,8 @@ def _judge_client(client: str, streams: list[list[Row]], record: Record, flows: 
         else:
             verdict.counts[whole_streams(app["via"])] += 1
             verdict.counts["streams_outlived"] += bool(app["long_waits"])
+            verdict.counts["streams_outlived_a_cut"] += (
+                len(ends) > 1 and _outlived_a_cut(ends, record.faults))
         if kind != "silent_cut" and any(
                 not limit and troubles.waited(start, end, _confirmed(ends)) >= PATIENCE
                 for start, end, limit in app["long_waits"]):

@@ -33,9 +33,8 @@ _REST_SECONDS = 3.0
 _LONE_SECONDS, _LONE_DEAD_SECONDS = 4.0, 2.5
 # A stall of a relay, such as a busy machine causes, and how often one comes.
 _STALL_SECONDS, _STALL_GAP_SECONDS = (0.03, 0.25), 1.0
-# A relay may be paused or cut off for so long and keep its streams. Power stays off for longer
-# than its streams may take to fail.
-_ABSENCE_SECONDS, _POWERLESS_SECONDS = 3.0, 8.0
+# A short absence of a relay, and one for which a guess at its death would be tempting.
+_ABSENCE_SECONDS, POWERLESS_SECONDS = 3.0, 8.0
 # A lasting fault outlasts the rule of 60 s. Streams must outlive a brief one of a relay's uplink.
 _LASTING_SECONDS, _BRIEF_SECONDS, _OVERLOAD_SECONDS = 70, (2, 15), 28
 # Streams wait for 15 minutes.
@@ -163,8 +162,9 @@ def lone_link_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
 
 
 def absences(plan: Plan, _seed: int, seconds: float) -> list[Fault]:
-    """The relays take turns to lose power, and to be paused and cut off for as long as they may."""
-    kinds = ("wipe", _POWERLESS_SECONDS), ("pause", _ABSENCE_SECONDS), ("cut", _ABSENCE_SECONDS)
+    """The relays take turns to lose power, to be paused, and to be cut off briefly and long."""
+    kinds = (("wipe", POWERLESS_SECONDS), ("pause", _ABSENCE_SECONDS), ("cut", _ABSENCE_SECONDS),
+             ("cut", POWERLESS_SECONDS))
     relays = [relay.name for relay in plan.relays]
     return _one_by_one([Fault(0, kind, relays[(turn + index) % len(relays)], lasts)
                         for turn in range(int(seconds)) for index, (kind, lasts) in enumerate(kinds)

@@ -11,7 +11,7 @@ from lab.promises.streams import PATIENCE_SECONDS
 PATIENCE = PATIENCE_SECONDS * SECOND
 # From the end of a fault until users are served again.
 RECOVERY = 10 * SECOND
-# Streams outlive a dead uplink for so long. After that new ones go to another relay.
+# Once an uplink has been dead for so long, new streams go to another relay.
 _BRIEF_OUTAGE = 20 * SECOND
 
 
@@ -35,12 +35,12 @@ class Troubles:
         only_tap = self.plan.taps[0].name if len(self.plan.taps) == 1 else None
         return fault.end_ns - fault.start_ns > PATIENCE and (fault.kind, fault.host) in (
             ("offline", self.client), ("sleep", self.client), ("pause", self.relay),
-            ("cut", only_tap))
+            ("cut", self.relay), ("uplink", self.relay), ("cut", only_tap))
 
     def waited(self, start: int, end: int, confirmed_ns: int) -> int:
         """How much of a wait counts toward the rule of 60 s.
 
-        A long outage between client and relay does not, for what a relay had confirmed. Any other
+        A long outage on the stream's way does not, for what a relay had confirmed. Any other
         request must be answered even then, unless its own machine sleeps.
         """
         outages = list(filter(self._cuts_every_way, self.faults))
@@ -51,12 +51,6 @@ class Troubles:
     def met(self, kinds: tuple[str, ...], host: str, start: int, end: int) -> bool:
         return any(each.kind in kinds and each.host == host
                    and start < each.end_ns and each.start_ns < end for each in self.faults)
-
-    def lost_its_uplink(self, failed_ns: int) -> bool:
-        """A lasting outage explains an error, once it has gone on for longer than a brief one."""
-        return any((each.kind, each.host) == ("uplink", self.relay)
-                   and each.start_ns + _BRIEF_OUTAGE < min(failed_ns, each.end_ns)
-                   and failed_ns < each.end_ns + RECOVERY for each in self.faults)
 
     def _may_refuse(self, fault: Fault, via: Via, start: int) -> bool:
         if fault.host.startswith("client") or via in DIRECT:

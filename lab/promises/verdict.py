@@ -53,7 +53,6 @@ ALLOWED = {
     "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",
     "fallbacks_that_lost_a_packet": "refused flows that lost a packet, and finished",
     "streams_cut_by_crash": "relay-lost: streams cut",
-    "streams_cut_with_uplink": "relay-lost: streams cut by a lasting outage of its uplink",
     "calls_ended_by_fault": "relay-lost, client-lost: associations ended",
     "streams_cut_with_proxy": "client-lost: streams cut",
 }

@@ -45,10 +45,12 @@ def silent_until(row, second, **fields):
 @pytest.mark.parametrize("trouble, plan, excused", [
     ("offline client0 12 82", PLAN, True), ("sleep client0 12 82", PLAN, True),
     ("pause relay0 12 82", PLAN, True), ("cut tap0 12 82", ONE_OF_EACH, True),
+    ("uplink relay0 12 82", PLAN, True), ("cut relay0 12 82", PLAN, True),
+    ("uplink relay1 12 82", PLAN, False), ("cut relay1 12 82", PLAN, False),
     ("", PLAN, False), ("offline client1 12 82", PLAN, False), ("pause relay1 12 82", PLAN, False),
     ("cut tap0 12 82", PLAN, False), ("offline client0 12 62", PLAN, False),
     *((f"{kind} relay0 12 82", ONE_OF_EACH, False)
-      for kind in ("uplink", "resolver", "starve", "narrow")),
+      for kind in ("resolver", "starve", "narrow")),
 ])
 def test_only_a_long_outage_of_every_way_excuses_a_wait(trouble, plan, excused):
     late = silent_until(WHOLE, 90)
@@ -103,13 +105,25 @@ def test_a_deserted_destination_is_reset_at_the_horizon_or_by_its_relays_crash(r
 
 
 @pytest.mark.parametrize("trouble, told, expected", [
-    ("uplink relay0 12 82", 60, []), ("uplink relay0 12 82", 75, ["silent_cut"]),
+    ("uplink relay0 12 82", 60, ["lost"]), ("uplink relay0 12 82", 150, ["silent_cut"]),
+    ("cut relay0 12 20", 16, ["lost"]), ("cut relay0 12 82", 75, ["lost"]),
     ("uplink relay0 12 82", 25, ["lost"]), ("uplink relay0 12 30", 35, ["lost"]),
     ("uplink relay1 12 82", 60, ["lost"]), ("resolver relay0 12 82", 60, ["lost"]),
 ])
-def test_only_a_lasting_outage_of_its_uplink_may_end_a_stream(trouble, told, expected):
+def test_no_cut_and_no_dead_uplink_may_end_a_stream(trouble, told, expected):
     end = {**CUT, "end_ns": told * S}
     assert streams(end, [end], trouble) == expected
+
+
+@pytest.mark.parametrize("kind, expected", [
+    ("wipe", {"errors_after_power_loss": [14], "errors_after_restart": [6]}),
+    ("kill", {"errors_after_kill": [14]}),
+])
+def test_an_error_is_timed_from_when_the_crash_could_be_known(kind, expected):
+    end, verdict = {**CUT, "end_ns": 26 * S}, Verdict()
+    judge_streams(record(apps={"client0": [end]}, origin=[end],
+                         faults=faults(f"{kind} relay0 12 20")), verdict)
+    assert {name: times for name, times in verdict.cases.items() if "errors" in name} == expected
 
 
 @pytest.mark.parametrize("via, trouble, plan, excused", [
@@ -165,8 +179,8 @@ def arrival(number, **fields):
     ({"end": "ended"}, [], "kill relay0 14 16", []),
     ({"end": "ended"}, [], "kill relay1 14 16, wipe tap0 14 16", ["call_lost"]),
     ({"end": "ended"}, [], "uplink relay0 3 16", ["call_lost"]),
-    ({"end": "ended", "end_ns": 60 * S}, [], "uplink relay0 13 80", []),
-    ({"end": "ended", "end_ns": 75 * S}, [], "uplink relay0 13 80", ["swallowed"]),
+    ({"end": "ended", "end_ns": 60 * S}, [], "uplink relay0 13 80", ["call_lost"]),
+    ({"end": "ended", "end_ns": 145 * S}, [], "uplink relay0 13 80", ["swallowed"]),
     ({"end_ns": 90 * S}, [], "offline client0 13 83", []),
     ({"end_ns": 90 * S, "echoes": [echo(0, 11), echo(1, 12), echo(2, 50)]}, [], "", ["swallowed"]),
     ({"end": "refused"}, [], "", ["unserved"]),
