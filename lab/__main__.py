@@ -62,6 +62,7 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     for name in ("taps", "relays", "clients", "shards", "groups", "seed"):
         up.add_argument(f"--{name}", type=int, metavar="N", help=f"default {getattr(usual, name)}")
     up.add_argument("--routes", choices=ROUTE_MODES, help=f"default {usual.routes}")
+    up.add_argument("--routed", action="store_true", help="two real routers choose the routes")
     up.add_argument("--decoys", type=lambda text: tuple(text.split(",")), metavar="A,B",
                     help=f"default {','.join(usual.decoys)}")
     up.add_argument("--catalogue", type=int, metavar="N", help="list this many sites in all")

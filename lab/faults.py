@@ -7,7 +7,7 @@ import signal
 import time
 from typing import Callable
 
-from lab import fleet, links, station, throttle, wiring
+from lab import fleet, links, network, station, throttle
 from lab.errors import LabError
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Host
@@ -57,6 +57,14 @@ def _admit(lab: Lab, host: Host) -> None:
             conditions.avoided.remove(host.name)
 
 
+def _erase(lab: Lab, host: Host) -> None:
+    kill(lab, host)
+    shutil.rmtree(station.state_dir(lab, host))
+    if host in lab.plan.taps:
+        for interface in (TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE):
+            wait_until(lambda: _detach(lab, host, interface), f"XDP to leave {host.name}")
+
+
 def wipe(lab: Lab, host: Host, down_seconds: float = 0) -> None:
     """A relay loses power: no FIN or RST of its sockets gets out."""
     with links.changing(lab) as conditions:
@@ -66,11 +74,7 @@ def wipe(lab: Lab, host: Host, down_seconds: float = 0) -> None:
             conditions.avoided.append(host.name)
     if host in lab.plan.taps:
         time.sleep(_DRAIN_SECONDS)
-    kill(lab, host)
-    shutil.rmtree(station.state_dir(lab, host))
-    if host in lab.plan.taps:
-        for interface in (TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE):
-            wait_until(lambda: _detach(lab, host, interface), f"XDP to leave {host.name}")
+    _erase(lab, host)
     back = time.monotonic() + down_seconds
     if host in lab.plan.taps:
         # Until now its data path has answered.
@@ -89,15 +93,27 @@ def _detach(lab: Lab, tap: Host, interface: str) -> bool:
     return lab.run(tap, command, capture_output=True).returncode == 0
 
 
-def cut(lab: Lab, host: Host) -> None:
+def _need_backplane(host: Host) -> None:
     if not host.backplane:
         raise LabError(f"{host.name} is not on the backplane")
+
+
+def cut(lab: Lab, host: Host) -> None:
+    _need_backplane(host)
     with links.changing(lab) as conditions:
         conditions.cut = sorted({*conditions.cut, host.name})
 
 
+def slow(lab: Lab, host: Host) -> None:
+    """Its backplane takes 250 ms there and back, until `heal`."""
+    _need_backplane(host)
+    with links.changing(lab) as conditions:
+        conditions.slow = sorted({*conditions.slow, host.name})
+
+
 def heal(lab: Lab, host: Host) -> None:
     with links.changing(lab) as conditions:
+        conditions.slow = [name for name in conditions.slow if name != host.name]
         conditions.cut = [name for name in conditions.cut if name != host.name]
     if host.name in conditions.avoided and lab.pid(host, station.JOB):
         station.wait_ready(lab, host)
@@ -110,7 +126,39 @@ def _need_tap(lab: Lab, host: Host) -> None:
 
 
 def _set_cable(lab: Lab, host: Host, state: str) -> None:
-    lab.output(wiring.INTERNET, ["ip", "link", "set", wiring.west_port(host.name), state])
+    west, _ = network.link_cables(lab.plan, host)
+    lab.output(west.fabric, ["ip", "link", "set", west.port, state])
+
+
+def _darken(lab: Lab, tap: Host) -> None:
+    lab.output(tap, ["ip", "-batch", "-"], f"link set {TAP_WEST} down\nlink set {TAP_EAST} down\n")
+
+
+def hang(lab: Lab, tap: Host) -> None:
+    """Its machine stops with its ports lit, until `boot`. Only routers move routes off it."""
+    _need_tap(lab, tap)
+    pause(lab, tap)
+    cut(lab, tap)
+    _erase(lab, tap)
+
+
+def power_off(lab: Lab, tap: Host) -> None:
+    """The same, but its ports go dark."""
+    _need_tap(lab, tap)
+    pause(lab, tap)
+    _darken(lab, tap)
+    hang(lab, tap)
+
+
+def boot(lab: Lab, tap: Host) -> None:
+    """A tap that has hung or lost power starts empty, and raises its ports when it sees fit."""
+    _need_tap(lab, tap)
+    if station.state_dir(lab, tap).exists():
+        raise LabError(f"{tap.name} has not hung or lost power")
+    _darken(lab, tap)
+    heal(lab, tap)
+    _start(lab, tap)
+    _admit(lab, tap)
 
 
 def unplug(lab: Lab, host: Host) -> None:
@@ -222,7 +270,8 @@ def reroute(lab: Lab) -> None:
 
 FAULTS: dict[str, Callable[[Lab, Host], None]] = {
     "kill": kill, "pause": pause, "resume": resume, "restart": restart, "wipe": wipe, "cut": cut,
-    "heal": heal, "unplug": unplug, "plug": plug,
+    "heal": heal, "unplug": unplug, "plug": plug, "slow": slow, "hang": hang,
+    "power-off": power_off, "boot": boot,
 }
 
 

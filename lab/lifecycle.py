@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from dataclasses import asdict
 from typing import Iterator
 
-from lab import censor, evidence, links, network, traffic
+from lab import censor, evidence, links, network, route_log, routers, traffic
 from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import LABS, ROOT, Lab, in_parallel, lab_dir, locked, run
@@ -58,7 +58,10 @@ def start_network(name: str, options: Options) -> Lab:
     """Everything but the product."""
     lab = make_folder(name, options)
     network.create(lab)
+    routers.start(lab)
     links.start(lab)
+    if options.routed:
+        route_log.start(lab)
     evidence.capture(lab)
     censor.start(lab)
     start_sites(lab)

@@ -9,7 +9,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
-from lab import wiring
+from lab import routers, wiring
 from lab.errors import LabError
 from lab.routes import Conditions
 from lab.runtime import BIN, CORES, LINK_CORES, Lab, locked
@@ -65,8 +65,23 @@ def load(lab: Lab, new: Conditions, configs: Iterable[dict[str, Any]]) -> None:
     since = time.time_ns()
     for fabric, config in zip((INTERNET, BACKPLANE), configs):
         ask(lab, fabric, config)
+    if lab.plan.routers:
+        routers.obey(lab, new)
+        new = replace(new, chosen=routers.look_up(lab, new.chosen))
+    _note(lab, since, new)
+
+
+def _note(lab: Lab, since: int, new: Conditions) -> None:
     with _history_path(lab).open("a") as file:
         file.write(json.dumps([since, asdict(replace(new, settled_ns=time.time_ns()))]) + "\n")
+
+
+def note_routes(lab: Lab, since: int) -> None:
+    """The routers may have changed their routes by themselves, at any time since then."""
+    with locked(lab.dir / "conditions.lock"):
+        began, old = history(lab)[-1]
+        if (chosen := routers.look_up(lab, old.chosen)) != old.chosen:
+            _note(lab, max(since, began), replace(old, chosen=chosen))
 
 
 @contextmanager

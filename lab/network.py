@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Mapping
 
 from lab import wiring
-from lab.plan import BACKPLANE_PREFIX, Host, Plan
+from lab.plan import BACKPLANE_PREFIX, EAST, WEST, Host, Plan
 from lab.runtime import NAMESPACES, Lab, end_process, in_parallel, namespace_prefix, run
 from lab.traffic.sites import ALL
 from lab.wiring import BACKPLANE, INTERNET
@@ -27,7 +27,7 @@ DOMESTIC_NAME = "domestic.example"  # on the censor's own machine, so only clien
 
 @dataclass(frozen=True)
 class Cable:
-    """A veth pair from an interface of a host to a port of a link simulator."""
+    """A veth pair from an interface of a host to a port of a link simulator, or of a router."""
 
     interface: str
     port: str
@@ -49,13 +49,22 @@ def control_of(plan: Plan, host: Host) -> str:
     return "BBR" if site and (plan.options.bbr or site.bbr) else "CUBIC"
 
 
+def link_cables(plan: Plan, tap: Host) -> tuple[Cable, Cable]:
+    """Toward the censor, and toward the decoys."""
+    if plan.routers:
+        return Cable(TAP_WEST, tap.name, WEST.name), Cable(TAP_EAST, tap.name, EAST.name)
+    return Cable(TAP_WEST, wiring.west_port(tap.name)), Cable(TAP_EAST, wiring.east_port(tap.name))
+
+
 def _cables(plan: Plan, host: Host) -> list[Cable]:
     cables = [Cable(UPLINK, host.name)] if host.addresses else []
     if host == plan.censor:
         cables += [Cable(client.name, wiring.censor_port(client)) for client in plan.clients]
     if host in plan.taps:
-        cables.append(Cable(TAP_WEST, wiring.west_port(host.name)))
-        cables.append(Cable(TAP_EAST, wiring.east_port(host.name)))
+        cables += link_cables(plan, host)
+    if host in plan.routers:
+        port = wiring.west_port if host == WEST else wiring.east_port
+        cables.append(Cable(UPLINK, port(wiring.ROUTERS)))
     if host.backplane:
         mac = backplane_mac(host)
         cables.append(Cable(BACKPLANE_INTERFACE, host.name, BACKPLANE, mac, BACKPLANE_MTU))
@@ -63,7 +72,7 @@ def _cables(plan: Plan, host: Host) -> list[Cable]:
 
 
 def _plug(lab: Lab, fabric: str) -> None:
-    """Creates one simulator's cables."""
+    """Creates one simulator's cables, or one router's."""
     commands, offloads = [], []
     for host in lab.plan.hosts.values():
         for cable in _cables(lab.plan, host):
@@ -77,11 +86,11 @@ def _plug(lab: Lab, fabric: str) -> None:
             )
             if host in lab.plan.taps:
                 offloads.append(f"ethtool -K {cable.port} gro on")
-    _set_up(lab, fabric, {"ipv6.conf.default.disable_ipv6": 1}, commands, offloads)
+    set_up(lab, fabric, {"ipv6.conf.default.disable_ipv6": 1}, commands, offloads)
 
 
-def _set_up(lab: Lab, namespace: str, sysctls: Mapping[str, object], commands: list[str],
-            shell: list[str]) -> None:
+def set_up(lab: Lab, namespace: str, sysctls: Mapping[str, object], commands: list[str],
+           shell: list[str]) -> None:
     with lab.inside(namespace):
         for key, value in sysctls.items():
             Path("/proc/sys/net", *key.split(".")).write_text(str(value))
@@ -137,18 +146,19 @@ def _configure(lab: Lab, host: Host) -> None:
         commands.append(f"link set {cable.interface} arp {arp} up")
     # Frames must reach the simulator as they would a wire: whole, and with their checksums.
     offloads = [f"ethtool -K {cable.interface} tx off tx-udp-segmentation off" for cable in cables]
-    forwards = int(host == lab.plan.censor)
+    forwards = int(host in (lab.plan.censor, *lab.plan.routers))
     system = lab.plan.system(host)
     sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards}
-    _set_up(lab, host.name, system.sysctls | sysctls, commands + _address_commands(lab.plan, host),
-            [*offloads, *system.shell])
+    set_up(lab, host.name, system.sysctls | sysctls, commands + _address_commands(lab.plan, host),
+           [*offloads, *system.shell])
     _write_names(lab, host)
 
 
 def create(lab: Lab) -> None:
     names = [INTERNET, BACKPLANE, *lab.plan.hosts]
     run(["ip", "-batch", "-"], "".join(f"netns add {lab.namespace(name)}\n" for name in names))
-    in_parallel(lambda fabric: _plug(lab, fabric), (INTERNET, BACKPLANE))
+    fabrics = [INTERNET, BACKPLANE, *(router.name for router in lab.plan.routers)]
+    in_parallel(lambda fabric: _plug(lab, fabric), fabrics)
     in_parallel(lambda host: _configure(lab, host), lab.plan.hosts.values())
 
 

@@ -69,6 +69,11 @@ class Options:
     # Steadies timing; that gain was not measured alone. Off, since the lab then wants the machine
     # to itself. Turn it on for the classifier and for timings. See journal/decisions/tells.md.
     apart: bool = False  # links, relays and the other hosts each get cores of their own
+    # Real routers choose among the taps, and notice a lost one by themselves. Off, since the
+    # routes are then not the seed's. Turn it on to work on lost taps.
+    # See journal/decisions/routed-lab.md.
+    routed: bool = False
+    bfd_ms: int = 100  # a router gives up a link that has been silent for three times as long
     jitter: bool = True
     links: tuple[str, ...] = ()  # the clients' in turn, from NAMED_LINKS; by default they are drawn
     product: bool = True  # without it there are no taps, relays or proxies: only visitors
@@ -103,6 +108,10 @@ class Options:
                 raise LabError(f"--{kind} must be between 1 and {MAX_HOSTS}")
         if self.groups > 1 and self.first_client + self.clients > _MOST_GROUPED_CLIENTS:
             raise LabError(f"route groups have room for {_MOST_GROUPED_CLIENTS} clients")
+        if self.routed and (self.routes != "symmetric" or self.groups > 1 or self.narrow
+                            or self.here or not self.product):
+            raise LabError("--routed needs the product, and one route group on one machine. Its"
+                           " routers choose the routes, so it has no --routes")
         if not 1 <= self.groups <= self.taps:
             raise LabError("--groups must be between 1 and the number of taps")
         if self.product and self.taps < 2 * self.groups and self.routes in ("split", "mixed",
@@ -148,6 +157,7 @@ TO_ORIGIN = Link(10, 0.1)
 # Up, then down. The round trips to the origin are 82 and 160 ms.
 NAMED_LINKS = {"good": (Link(26, 1, 0, 10), Link(26, 1, 0, 50)),
                "poor": (Link(65, 1, 0.02, 1), Link(65, 1, 0.02, 3))}
+WEST, EAST = Host("west"), Host("east")
 
 
 def _server(name: str, network: int, number: int, backplane: str = "") -> Host:
@@ -183,6 +193,7 @@ class Plan:
         self.clients = [client_host(options.first_client + i) for i in range(options.clients)]
         self.relays = [_server(f"relay{i}", 1, i + 1, f"198.19.128.{i + 1}") for i in range(relays)]
         self.taps = [Host(f"tap{i}", backplane=f"198.19.129.{i + 1}") for i in range(taps)]
+        self.routers = [WEST, EAST] if options.routed else []
         self.operator = _server("operator", 6, 10, "198.19.130.1")
         self.abroad = _server("abroad", 2, 10)
         self.censor = _server("censor", 3, 1)
@@ -198,7 +209,7 @@ class Plan:
 
     @cached_property
     def hosts(self) -> dict[str, Host]:
-        hosts = [*self.clients, self.censor, *self.taps, *self.relays, self.operator]
+        hosts = [*self.clients, self.censor, *self.routers, *self.taps, *self.relays, self.operator]
         here = self.options.here
         return {host.name: host for host in [*hosts, *self.decoys, self.origin, self.abroad]
                 if not here or host.name in here}

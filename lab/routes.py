@@ -23,6 +23,9 @@ class Conditions:
     backplane_mbit_s: float = 0  # for each pair of nodes, each way; 0 is no limit
     backplane_loss: float = 0  # the share of datagrams, each way
     offline: list[str] = field(default_factory=list)  # clients whose own link carries nothing
+    slow: list[str] = field(default_factory=list)  # hosts whose backplane takes 125 ms each way
+    # In a routed lab, by pair_name: the taps that the routers have chosen, up and then down.
+    chosen: dict[str, list[str]] = field(default_factory=dict)
     # By then they held on the wire. Until then the earlier ones may have.
     settled_ns: int = field(default=0, compare=False)
 
@@ -43,8 +46,20 @@ class Route:
         return "symmetric" if self.up == self.down else "split"
 
 
+def pair_name(client: Host, decoy: Host) -> str:
+    return f"{client.name} {decoy.name}"
+
+
+def bypasses_routers(plan: Plan, conditions: Conditions) -> bool:
+    return conditions.routes == "untapped" or len(conditions.avoided) == len(plan.taps)
+
+
 def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Route:
     """A reroute keeps a route's kind and moves each direction to the next tap."""
+    if plan.routers:
+        chosen = conditions.chosen.get(pair_name(client, decoy), [])
+        return Route() if bypasses_routers(plan, conditions) else Route(
+            *((tap,) if tap else () for tap in chosen))
     draw = plan.random("route", client.name, decoy.name)
     mode = conditions.routes or plan.options.routes
     shares = SPARSE if mode == "sparse" else MIXED
@@ -70,8 +85,12 @@ def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Rout
     }[drawn if mode in ("mixed", "sparse") else mode]
 
 
+def _has_gate(plan: Plan, client: Host, decoy: Host) -> bool:
+    return bool(plan.routers or route(plan, Conditions(), client, decoy).down)
+
+
 def _reaches(plan: Plan, client: Host, kinds: tuple[str, ...]) -> bool:
-    return any(route(plan, Conditions(), client, site).down
+    return any(_has_gate(plan, client, site)
                for site in plan.sites if site.name.endswith(kinds))
 
 
@@ -83,7 +102,7 @@ def with_a_station(plan: Plan) -> list[Host]:
 def with_every_gate(plan: Plan) -> list[Host]:
     """The clients with such a route to each decoy."""
     return [client for client in plan.clients
-            if all(route(plan, Conditions(), client, decoy).down for decoy in plan.decoys)]
+            if all(_has_gate(plan, client, decoy) for decoy in plan.decoys)]
 
 
 def able_to_browse(plan: Plan) -> list[Host]:

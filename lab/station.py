@@ -6,7 +6,7 @@ from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
-from lab import fleet, links
+from lab import fleet, links, routers
 from lab.errors import LabError
 from lab.plan import Host
 from lab.runtime import PROGRAMS, RELAY_BIN, Argv, Lab, in_parallel, run
@@ -101,5 +101,6 @@ def start(lab: Lab) -> None:
     in_parallel(lambda host: wait_ready(lab, host), nodes)
     with links.changing(lab) as conditions:
         conditions.avoided.clear()
+    routers.wait_for_links(lab, lab.plan.taps)
     in_parallel(lambda host: launch(lab, host), lab.plan.clients)
     in_parallel(lambda host: wait_ready(lab, host), lab.plan.clients)

@@ -4,10 +4,13 @@ from dataclasses import asdict, replace
 from typing import Any, Iterable
 
 from lab.plan import CENSOR_TO_TAP, TAP_TO_TAP, TO_ORIGIN, Host, Link, Plan
-from lab.routes import Conditions, route
+from lab.routes import Conditions, Route, bypasses_routers, route
 
 INTERNET = "internet"
 BACKPLANE = "backplane"
+# To the internet's simulator, the routers and all between them are one tap of this name.
+ROUTERS = "routers"
+_SLOW_MS = 125
 
 
 def censor_port(client: Host) -> str:
@@ -67,6 +70,8 @@ def _add_route(wiring: Wiring, plan: Plan, conditions: Conditions, client: Host,
                decoy: Host) -> None:
     """Steers one pair as far as its last tap, from where packets follow that tap's defaults."""
     taps = route(plan, conditions, client, decoy)
+    if plan.routers and not bypasses_routers(plan, conditions):
+        taps = Route((ROUTERS,), (ROUTERS,))
     far = _distance(plan, conditions, decoy)
     near_end = client.addresses[0]
     far_end = _facing(decoy, client)
@@ -105,10 +110,10 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
             _add_abroad(wiring, plan, server, far)
         # The operator stands next to the taps.
         _add_untapped(wiring, plan.operator, server, far)
-    for tap in plan.taps:
-        wiring.add(west_port(tap.name), censor, [CENSOR_TO_TAP])
+    for tap in [ROUTERS] if plan.routers else [each.name for each in plan.taps]:
+        wiring.add(west_port(tap), censor, [CENSOR_TO_TAP])
         for decoy, far in servers.items():
-            wiring.reach(east_port(tap.name), decoy, [far])
+            wiring.reach(east_port(tap), decoy, [far])
     for client in plan.clients:
         up, down = plan.access(client)
         if client.name not in conditions.offline:
@@ -140,5 +145,6 @@ def backplane(plan: Plan, conditions: Conditions) -> dict[str, Any]:
             if not pair & away and pair != {*conditions.parted}:
                 link = replace(plan.backplane(host, peer), loss=conditions.backplane_loss,
                                mbit_s=conditions.backplane_mbit_s)
+                link = replace(link, delay_ms=_SLOW_MS) if pair & {*conditions.slow} else link
                 wiring.add(host.name, peer.name, [link], destination=peer.backplane)
     return wiring.config()

@@ -31,6 +31,7 @@ struct Options {
   std::vector<std::string> decoys;
   std::string out;
   int buffer_mb = 512;
+  unsigned routers = 0;
 };
 
 using Capture = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
@@ -135,7 +136,9 @@ void watch(const Options& options) {
     const std::string_view frame(reinterpret_cast<const char*>(data), header->caplen);
     const auto& link = *reinterpret_cast<const sll2_header*>(data);
     const std::optional<Place> place = ports.place_of(link);
-    if (auto packet = parse_ip(now, frame.substr(SLL2_HDR_LEN)); packet && place) {
+    const bool sets_out = place == Place::kLeavingCensor || place == Place::kLeavingDecoy;
+    if (auto packet = parse_ip(now, frame.substr(SLL2_HDR_LEN), sets_out ? options.routers : 0);
+        packet && place) {
       packet->marked = link.sll2_addr[5] == kMark;
       watcher.handle(*place, *packet);
     }
@@ -162,6 +165,8 @@ int main(int argc, char** argv) {
   app.add_option("--decoy", options.decoys, "The decoys' ports")->required();
   app.add_option("--out", options.out, "The file for the facts")->required();
   app.add_option("--buffer-mb", options.buffer_mb)->check(CLI::Range(1, 2000));
+  app.add_option("--routers", options.routers, "Between the censor and the decoys")
+      ->check(CLI::Range(0, 8));
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGTERM, [](int) { checker::stopping = 1; });
   try {

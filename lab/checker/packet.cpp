@@ -31,6 +31,21 @@ std::optional<uint32_t> find_option(std::string_view options, char kind, size_t 
   return std::nullopt;
 }
 
+// Each router lowers the TTL, and mends an IPv4 header's checksum as in RFC 1141.
+uint64_t digest_after(unsigned routers, std::string_view bytes, bool v4) {
+  if (routers == 0) {
+    return std::hash<std::string_view>()(bytes);
+  }
+  std::string later(bytes);
+  --later[v4 ? 8 : 7];
+  if (v4) {
+    const uint32_t sum = (number(later, 10, 2) + 0x100) % 0xffff;
+    later[10] = static_cast<char>(sum >> 8);
+    later[11] = static_cast<char>(sum);
+  }
+  return digest_after(routers - 1, later, v4);
+}
+
 }  // namespace
 
 std::string Endpoint::address_text() const {
@@ -39,7 +54,7 @@ std::string Endpoint::address_text() const {
   return text.data();
 }
 
-std::optional<Packet> parse_ip(Time time, std::string_view bytes) {
+std::optional<Packet> parse_ip(Time time, std::string_view bytes, unsigned routers_ahead) {
   if (bytes.size() < 40) {
     return std::nullopt;
   }
@@ -64,7 +79,7 @@ std::optional<Packet> parse_ip(Time time, std::string_view bytes) {
   return Packet{.time = time,
                 .source = endpoint(0),
                 .destination = endpoint(1),
-                .digest = std::hash<std::string_view>()(bytes.substr(0, total)),
+                .digest = digest_after(routers_ahead, bytes.substr(0, total), v4),
                 .ttl = static_cast<uint8_t>(bytes[v4 ? 8 : 7]),
                 .traffic_class = static_cast<uint8_t>(number(bytes, 0, 2) >> (v4 ? 0 : 4) & 0xfc),
                 .may_fragment = v4 && (bytes[6] & 0x40) == 0,

@@ -53,6 +53,7 @@ struct Packet {
 // Between numbers that wrap.
 inline int64_t distance(uint32_t from, uint32_t to) { return static_cast<int32_t>(to - from); }
 
-std::optional<Packet> parse_ip(Time time, std::string_view bytes);
+// The digest is that of the packet as it will be behind the routers.
+std::optional<Packet> parse_ip(Time time, std::string_view bytes, unsigned routers_ahead = 0);
 
 }  // namespace checker

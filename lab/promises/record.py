@@ -11,11 +11,11 @@ from itertools import product
 from pathlib import Path
 from typing import Any, Iterator
 
-from lab import backplane, labels, links, station
+from lab import backplane, labels, links, route_log, routers, station
 from lab.backplane import Handoff
 from lab.errors import LabError
 from lab.pcap import FlowKey
-from lab.plan import Host, Plan
+from lab.plan import EAST, Host, Plan
 from lab.promises import calls, streams
 from lab.promises.proxy import DIRECT, Via
 from lab.promises.schedule import Fault
@@ -27,18 +27,19 @@ Row = dict[str, Any]
 STREAMS, CALLS = "streams", "calls"
 # A relay's frames get the link header of the SYN-ACK. So a mark on all of a decoy's other frames
 # tells them from the relay's, however exact its imitation. A tap answers to the marked address.
+_MARKED = "02:00:00:00:00:de"
 _MARK = """
     table netdev promises {
         chain sent {
             type filter hook egress device eth0 priority filter
-            tcp flags & syn == 0 ether saddr set 02:00:00:00:00:de
+            tcp flags & syn == 0 ether saddr set %s
         }
         chain answered {
             type filter hook ingress device eth0 priority filter
             meta pkttype set host
         }
     }
-"""
+""" % _MARKED
 
 
 @dataclass
@@ -91,11 +92,13 @@ def watching(lab: Lab) -> Iterator[None]:
     """The wire is judged as it goes by, and only the facts about each flow are kept."""
     decoys = [decoy.name for decoy in lab.plan.decoys]
     in_parallel(lambda decoy: lab.output(decoy, ["nft", "-f", "-"], _MARK), decoys)
+    routers.pass_mark_on(lab, _MARKED)
     # Every flow that the checker sees begin must have its claim on record.
     with backplane.recording(lab, lab.dir / "log", backplane.JUDGED):
         lab.spawn(INTERNET, "checker", [*_urgently(), BIN / "lab-checker",
                                         "--client", *(each.name for each in lab.plan.clients),
                                         "--censor", lab.plan.censor.name,
+                                        "--routers", len(lab.plan.routers),
                                         "--out", lab.dir / "log/flows.jsonl", "--decoy", *decoys,
                                         "--buffer-mb", min(64 + 32 * len(lab.plan.clients), 2000)])
         lab.wait_for(INTERNET, "checker", lambda: lab.log(INTERNET, "checker").read_text())
@@ -149,6 +152,8 @@ def streaming(lab: Lab, seed: int, each: int, linger: float = 0, varied: bool = 
 def collect(lab: Lab, faults: list[Fault]) -> Record:
     for host in station.daemon_hosts(lab):
         lab.check_running(host, station.JOB)
+    if lab.plan.routers:
+        lab.check_running(EAST, route_log.JOB)
     *flows, totals = rows(lab.dir / "log" / "flows.jsonl")
     if totals.get("missed", 1):
         raise LabError(f"the checker could not keep up, so it cannot judge: {totals}")

@@ -1,0 +1,180 @@
+"""The two BIRD routers of a lab that is `routed`, with every tap on a link between them.
+
+    censor ~ [west] ==tap0== [east] ~ decoys
+                    ==tap1==
+
+Each link has BGP and BFD for both address families, and the routers share traffic over all links
+that work. East is the carrier's router, and the only one that takes orders.
+"""
+
+import json
+import tempfile
+from pathlib import Path
+
+from lab import network, route_lookup
+from lab.network import UPLINK
+from lab.plan import EAST, WEST, Host
+from lab.routes import Conditions, pair_name
+from lab.runtime import CACHE, Lab, in_parallel, locked, run, wait_until
+
+JOB = "bird"
+FAMILIES = (4, 6)
+# What lies behind each router, by address family.
+PREFIXES = {WEST: {4: "198.18.0.0/16", 6: "2001:db8:1::/48"},
+            EAST: {4: "198.19.0.0/18", 6: "2001:db8:2::/48"}}
+_NUMBERS = {WEST: 1, EAST: 2}
+# A link is chosen by a packet's addresses, so that the route of each client to each decoy can be
+# looked up and recorded. With the protocol in one hash, the two routers choose independently.
+_BY_ADDRESSES, _WITH_PROTOCOL = 0b011, 0b111
+_CUSTOM_HASH = 3
+
+
+def _program(name: str) -> Path:
+    """The package is only unpacked, since installing it would start a router on this machine."""
+    unpacked = CACHE / "bird2"
+    with locked(CACHE / "bird2.lock"):
+        if not unpacked.exists():
+            with tempfile.TemporaryDirectory(dir=CACHE) as folder:
+                run(["env", "--chdir", folder, "sh", "-ec",
+                     "apt-get download bird2; dpkg -x bird2_*.deb root"])
+                Path(folder, "root").rename(unpacked)
+    return unpacked / "usr" / "sbin" / name
+
+
+def _config_file(lab: Lab, router: Host) -> Path:
+    return lab.dir / f"{router.name}.conf"
+
+
+def _socket(lab: Lab, router: Host) -> Path:
+    return lab.dir / f"{router.name}.sock"
+
+
+def _ask(lab: Lab, router: Host, command: str) -> str:
+    return lab.output(router, [_program("birdc"), "-s", _socket(lab, router), command])
+
+
+def _address(router: Host, link: int, family: int) -> str:
+    if family == 4:
+        return f"198.19.{64 + link // 64}.{4 * (link % 64) + _NUMBERS[router]}"
+    return f"2001:db8:3:{link:x}::{_NUMBERS[router]}"
+
+
+def _config(lab: Lab, router: Host, closed: list[str]) -> str:
+    peer = EAST if router == WEST else WEST
+    lines = [f"router id {_address(router, 0, 4)};", "log stderr all;",
+             "protocol device { scan time 1; }",
+             f'protocol bfd {{ interface "tap*" {{ interval {lab.plan.options.bfd_ms} ms;'
+             " multiplier 3; }; }"]
+    for family in FAMILIES:
+        lines += [f"protocol static {{ ipv{family}; route {PREFIXES[router][family]} blackhole; }}",
+                  f"protocol kernel {{ merge paths on;"
+                  f" ipv{family} {{ export where source = RTS_BGP; }}; }}"]
+        for link, tap in enumerate(lab.plan.taps):
+            policy = ("import none; export none;" if tap.name in closed else
+                      "import all; export where source = RTS_STATIC;")
+            lines.append(
+                f"protocol bgp {tap.name}_{family} {{"
+                f" local {_address(router, link, family)} as {65000 + _NUMBERS[router]};"
+                f" neighbor {_address(peer, link, family)} as {65000 + _NUMBERS[peer]};"
+                " bfd on; connect delay time 1; connect retry time 1; error wait time 1, 1;"
+                f" ipv{family} {{ {policy} }}; }}")
+    return "\n".join(lines) + "\n"
+
+
+def _set_hash(lab: Lab, router: Host, reroutes: int) -> None:
+    fields = _WITH_PROTOCOL if (_NUMBERS[router] + reroutes) % 2 else _BY_ADDRESSES
+    with lab.inside(router):
+        for family in FAMILIES:
+            settings = Path(f"/proc/sys/net/ipv{family}")
+            (settings / "fib_multipath_hash_policy").write_text(str(_CUSTOM_HASH))
+            (settings / "fib_multipath_hash_fields").write_text(str(fields))
+
+
+def _start(lab: Lab, router: Host) -> None:
+    commands = [f"route add {prefix} dev {UPLINK}" for prefix in PREFIXES[router].values()]
+    for link, tap in enumerate(lab.plan.taps):
+        commands += [f"address add {_address(router, link, 4)}/30 dev {tap.name}",
+                     f"address add {_address(router, link, 6)}/64 dev {tap.name}"]
+    sysctls = {"ipv6.conf.all.disable_ipv6": 0, "ipv6.conf.all.keep_addr_on_down": 1,
+               "ipv4.conf.all.ignore_routes_with_linkdown": 1,
+               "ipv6.conf.all.ignore_routes_with_linkdown": 1}
+    sysctls = {f"ipv6.conf.{tap.name}.accept_dad": 0 for tap in lab.plan.taps} | sysctls
+    network.set_up(lab, router.name, sysctls, commands,
+                   [f"ethtool -K {tap.name} tx off" for tap in lab.plan.taps])
+    route_lookup.prepare(lab, router)
+    _config_file(lab, router).write_text(_config(lab, router, []))
+    # A router that waits for a core takes its links for dead.
+    lab.spawn(router, JOB, ["nice", "-n", -10, _program("bird"), "-f",
+                            "-c", _config_file(lab, router), "-s", _socket(lab, router)])
+    lab.wait_for(router, JOB, _socket(lab, router).exists)
+
+
+def start(lab: Lab) -> None:
+    in_parallel(lambda router: _start(lab, router), lab.plan.routers)
+
+
+def _ip(lab: Lab, router: Host, *words: str) -> list[str]:
+    return ["ip", "-netns", lab.namespace(router), "-json", *words]
+
+
+def links_in_use(lab: Lab) -> list[set[str]]:
+    """The taps in each forwarding table: one set for each router and address family."""
+    tables = (json.loads(run(_ip(lab, router, f"-{family}", "route", "show", "proto", "bird")))
+              for router in lab.plan.routers for family in FAMILIES)
+    return [{hop["dev"] for entry in table for hop in entry.get("nexthops", [entry])}
+            for table in tables]
+
+
+def wait_for_links(lab: Lab, taps: list[Host], seconds: float = 60) -> None:
+    """Until those carry traffic, and BFD would notice their failure."""
+    names = {tap.name for tap in taps}
+
+    def is_watched(router: Host) -> bool:
+        rows = map(str.split, _ask(lab, router, "show bfd sessions").splitlines())
+        up = [row[1] for row in rows if row[2:3] == ["Up"]]
+        return all(up.count(name) == len(FAMILIES) for name in names)
+
+    wait_until(lambda: all(names <= used for used in links_in_use(lab))
+               and all(map(is_watched, lab.plan.routers)), "routes over the taps", seconds)
+
+
+def obey(lab: Lab, conditions: Conditions) -> None:
+    """Returns once no route crosses a tap that is to be avoided."""
+    for router in lab.plan.routers:
+        _set_hash(lab, router, conditions.reroutes)
+    file, text = _config_file(lab, EAST), _config(lab, EAST, conditions.avoided)
+    if text != file.read_text():
+        file.write_text(text)
+        _ask(lab, EAST, "configure")
+        wait_until(lambda: not any(used & {*conditions.avoided} for used in links_in_use(lab)),
+                   "routes to leave the taps")
+
+
+def look_up(lab: Lab, before: dict[str, list[str]]) -> dict[str, list[str]]:
+    """`Conditions.chosen`. Without a route packets are lost, and pass no tap by, so the last one
+    stands: a judge must not take an outage for an untapped route."""
+    ends = {pair_name(client, site): (client.addresses[0], site.ipv4 if client.ipv4 else site.ipv6)
+            for client in lab.plan.clients for site in lab.plan.sites}
+    up = route_lookup.links_for(lab, WEST, ends.values())
+    down = route_lookup.links_for(lab, EAST, ((far, near) for near, far in ends.values()))
+    return {name: [up.get((near, far), last[0]), down.get((far, near), last[1])]
+            for name, (near, far) in ends.items() for last in [before.get(name, ["", ""])]}
+
+
+def pass_mark_on(lab: Lab, mark: str) -> None:
+    """A frame whose source address is `mark` keeps it, and frames to that address are taken."""
+    ports = [UPLINK, *(tap.name for tap in lab.plan.taps)]
+    hook = f"devices = {{ {', '.join(ports)} }} priority filter"
+    rules = f"""table netdev marks {{
+        chain received {{
+            type filter hook ingress {hook}
+            ether saddr {mark} meta mark set 1
+            ether daddr {mark} meta pkttype set host
+        }}
+        chain sent {{
+            type filter hook egress {hook}
+            meta mark 1 ether saddr set {mark}
+        }}
+    }}"""
+    for router in lab.plan.routers:
+        lab.output(router, ["nft", "-f", "-"], rules + "\n")
