@@ -23,6 +23,8 @@ struct Options {
   unsigned busy = 10;
   unsigned quiet = 100;
   unsigned fault_gap = 400;
+  unsigned router_delay = 0;
+  unsigned router_gap = 0;
   uint64_t runs = 1;
   unsigned minutes = 60;
   unsigned jobs = 1;
@@ -62,6 +64,11 @@ void describe(CLI::App& app, Options& options) {
       ->check(CLI::Range(0.0, 0.5));
   app.add_option("--fault-gap", options.fault_gap, "Mean milliseconds between faults")
       ->check(CLI::PositiveNumber);
+  app.add_option("--router-delay", options.router_delay,
+                 "The most milliseconds that the router takes to close or open a link")
+      ->check(CLI::Range(0, 10'000));
+  app.add_option("--router-gap", options.router_gap,
+                 "Mean milliseconds between its restarts; 0 is none");
   app.add_option("--loss", scenario.loss, "The most that a link loses")
       ->check(CLI::Range(0.0, 0.2));
   app.add_option("--trace", scenario.trace,
@@ -98,6 +105,7 @@ Scenario scenario_of(const Options& options) {
   scenario.busy = std::chrono::seconds(options.busy);
   scenario.quiet = std::chrono::seconds(options.quiet);
   scenario.fault_gap = std::chrono::milliseconds(options.fault_gap);
+  scenario.router = {options.router_delay * 1ms, options.router_gap * 1ms};
   for (size_t i = 0; i < kFaultNames.size(); ++i) {
     const auto fault = static_cast<Fault>(i);
     if (options.faults.empty() ? fault < Fault::kSlowTap

@@ -48,8 +48,11 @@ unsigned Network::draw_tap(unsigned user) {
   const unsigned groups = world_.scenario.groups;
   const unsigned group = user % groups;
   const unsigned taps = (world_.scenario.taps - group + groups - 1) / groups;
-  const unsigned place = world_.dice.below(taps <= 3 ? taps : 1 + world_.dice.below(taps));
-  return group + groups * (group + groups * place == closed_ ? (place + 1) % taps : place);
+  unsigned place = world_.dice.below(taps <= 3 ? taps : 1 + world_.dice.below(taps));
+  for (unsigned tries = 1; tries < taps && closed_.contains(group + groups * place); ++tries) {
+    place = (place + 1) % taps;
+  }
+  return group + groups * place;
 }
 
 // The first two decoys always have a gate, so that every user can be served. A crowd's all do.
@@ -98,7 +101,7 @@ void Network::avoid(unsigned tap) {
 }
 
 void Network::close(unsigned tap) {
-  closed_ = tap;
+  closed_.insert(tap);
   for (Route& route : routes_) {
     for (auto* taps : {&route.up, &route.down}) {
       if (taps->size() > 1) {
@@ -109,8 +112,12 @@ void Network::close(unsigned tap) {
   avoid(tap);
 }
 
-void Network::open() {
-  closed_.reset();
+void Network::open(unsigned tap) {
+  closed_.erase(tap);
+  reroute_everyone();
+}
+
+void Network::reroute_everyone() {
   for (unsigned user = 0; user < world_.scenario.users; ++user) {
     reroute(user);
   }

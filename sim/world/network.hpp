@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sim/world/link.hpp"
 #include "sim/world/world.hpp"
 #include "wire/frame.hpp"
@@ -18,14 +20,15 @@ class Network {
 
   // Moves some of one user's routes to other taps of its group, under live flows.
   void reroute(unsigned user);
+  void reroute_everyone();
   void reroute_all(const Route& route) { std::ranges::fill(routes_, route); }
   // Moves every route that can be moved off a tap.
   void avoid(unsigned tap);
   // No route crosses this tap until it is opened, and its group must have another.
   void close(unsigned tap);
-  void open();
+  void open(unsigned tap);
   [[nodiscard]] bool may_route(unsigned user, unsigned tap) const {
-    return tap % world_.scenario.groups == user % world_.scenario.groups && tap != closed_;
+    return tap % world_.scenario.groups == user % world_.scenario.groups && !closed_.contains(tap);
   }
 
  private:
@@ -50,7 +53,7 @@ class Network {
   std::vector<Path> decoy_paths_;
   // By user, then decoy.
   std::vector<Route> routes_;
-  std::optional<unsigned> closed_;
+  std::set<unsigned> closed_;
 };
 
 }  // namespace refract::sim

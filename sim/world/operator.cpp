@@ -1,6 +1,5 @@
 #include "sim/world/operator.hpp"
 
-#include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
 
@@ -9,14 +8,20 @@ namespace refract::sim {
 // As docs/station.md asks, routes leave a tap before it loses their clients, and return only once
 // it is ready. They stay on one that observes.
 void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const Then& then) {
-  config::Tap& listed = world_.station.fleet.taps[tap];
-  const config::Tap before = listed;
+  config::Tap edited = world_.station.fleet.taps[tap];
   if (observes) {
-    listed.observe_only = true;
+    edited.observe_only = true;
+    edit_for(tap, edited, lasting, then);
   } else {
-    world_.network->close(tap);
-    listed.clients = {{user_address(0, kMostGroups)}};
+    edited.clients = {{user_address(0, kMostGroups)}};
+    insist(&Router::close, tap, [=, this] { edit_for(tap, edited, lasting, then); });
   }
+}
+
+void Operator::edit_for(unsigned tap, const config::Tap& edited, Duration lasting,
+                        const Then& then) {
+  config::Tap& listed = world_.station.fleet.taps[tap];
+  const config::Tap before = std::exchange(listed, edited);
   world_.taps[tap]->reload();
   deliver();
   world_.timeline.after(lasting, [this, tap, &listed, before, then] {
@@ -24,10 +29,18 @@ void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const T
     world_.taps[tap]->reload();
     deliver();
     wait_for([this, tap] { return world_.taps[tap]->is_ready(); },
-             [this, then] {
-               world_.network->open();
-               then();
-             });
+             [this, tap, then] { insist(&Router::open, tap, then); });
+  });
+}
+
+// Repeats the order until it is confirmed.
+void Operator::insist(Order order, unsigned tap, const Then& then) {
+  std::invoke(order, *world_.router, tap, [=, this](bool confirmed) {
+    if (confirmed) {
+      then();
+    } else {
+      world_.timeline.after(100ms, [=, this] { insist(order, tap, then); });
+    }
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/world/world.hpp"
+#include "sim/world/router.hpp"
 
 namespace refract::sim {
 
@@ -15,6 +15,10 @@ class Operator {
   void change_tap(unsigned tap, bool observes, Duration lasting, const Then& then);
 
  private:
+  using Order = void (Router::*)(unsigned tap, const Router::Answer& answer);
+
+  void edit_for(unsigned tap, const config::Tap& edited, Duration lasting, const Then& then);
+  void insist(Order order, unsigned tap, const Then& then);
   void deliver();
   void wait_for(const std::function<bool()>& holds, const Then& then);
 

@@ -108,6 +108,10 @@ enum class Plant : uint8_t {
   kLastingRefusal,
   // No closed entry of a tap expires.
   kLastingEntry,
+  // The router confirms an order before it has obeyed it.
+  kHastyRouter,
+  // It opens every link when it restarts.
+  kForgetfulRouter,
 };
 
 // Taps start empty, and take this long to find their peers.
@@ -123,6 +127,14 @@ struct Capacity {
   double relay_slowness = 0;
   // A second, for each decoy.
   unsigned decoy_handshakes = 0;
+};
+
+// By default the carrier's router obeys at once, and never restarts.
+struct RouterFaults {
+  // The longest that an order takes to have its effect.
+  Duration latest{};
+  // The mean time from the end of one restart to the next. Zero is never.
+  Duration restart_gap{};
 };
 
 // Users who each wait for one page after another, in place of starting streams at random.
@@ -142,7 +154,8 @@ inline constexpr Duration kOutageStart = 4s;
 // One run. The same scenario gives the same run.
 struct Scenario {
   [[nodiscard]] bool has_faults() const {
-    return !faults.empty() || outage || (script && !script->acts.empty());
+    return !faults.empty() || outage || router.restart_gap > 0s ||
+           (script && !script->acts.empty());
   }
 
   uint64_t seed = 1;
@@ -174,6 +187,7 @@ struct Scenario {
   Duration fault_gap = 400ms;
   // It strikes the first tap at kOutageStart, and lasts for as long as users are busy.
   std::optional<Fault> outage;
+  RouterFaults router;
   // No fault begins until the fleet has got over the last.
   bool lone = false;
   // When all has ended, the run goes on until the fleet must have recovered (recovery.hpp).

@@ -365,7 +365,7 @@ void TapNode::unplug(Duration lasting) {
   unplugged_until_ = world_.now() + lasting;
   if (world_.scenario.taps >= 2 * world_.scenario.groups && routes_leave()) {
     world_.timeline.after(300ms, [this] { world_.network->close(number_); });
-    world_.timeline.after(lasting, [this] { world_.network->open(); });
+    world_.timeline.after(lasting, [this] { world_.network->open(number_); });
   }
   world_.timeline.after(kBriefLoss, [this] { note_unreachable(); });
 }

@@ -11,6 +11,7 @@
 #include "sim/world/playback.hpp"
 #include "sim/world/recovery.hpp"
 #include "sim/world/relay_node.hpp"
+#include "sim/world/router.hpp"
 #include "sim/world/tap_node.hpp"
 #include "sim/world/user.hpp"
 
@@ -64,6 +65,7 @@ void run(World& world) {
 
 World::World(const Scenario& planned) : scenario(planned) {
   network = std::make_unique<Network>(*this);
+  router = std::make_unique<Router>(*this);
   backplane = std::make_unique<Backplane>(*this);
   origin = std::make_unique<Origin>(*this);
   populate(taps, *this, scenario.taps);

@@ -16,6 +16,7 @@ class Network;
 class Origin;
 class Playback;
 class RelayNode;
+class Router;
 class TapNode;
 class User;
 
@@ -50,6 +51,7 @@ struct World {
   Instant last_informed_loss = kNever;
 
   std::unique_ptr<Network> network;
+  std::unique_ptr<Router> router;
   std::unique_ptr<Backplane> backplane;
   std::unique_ptr<Origin> origin;
   std::vector<std::unique_ptr<TapNode>> taps;
