@@ -347,6 +347,18 @@ def test_a_clock_that_is_far_behind_signs_no_expired_bundle(ctl, tmp_path, learn
     assert signed[0].returncode == 0 and "clock" in signed[1].stderr
 
 
+def test_any_change_renews_a_bundle_that_has_spent_half_of_its_life(ctl, tmp_path, learned):
+    def on(day, *words):
+        return subprocess.check_output([*SEALED, *on_day(f"{day} 12:00:00"), BIN / "refractctl",
+                                        *words], cwd=tmp_path, text=True)
+
+    ctl("decoy", "add", "news.example", "--address=192.0.2.1", "--profile", learned["news"])
+    on("2027-01-01", "bundle", "--days", "20")
+    for day, expires in (("2027-01-10", "2027-01-21"), ("2027-01-12", "2027-02-01")):
+        on(day, "apply")
+        assert expires in on(day, "bundle", "show", "bundle.txt")
+
+
 def test_a_stolen_tap_has_no_key_that_two_other_nodes_speak_under(ctl, listed, tmp_path):
     ctl(*(word.replace("tap0", "tap1").replace("0.2", "0.4") for word in TAP))
     keys = []

@@ -182,7 +182,8 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
     station.serial = old->serial;
     station.issued = old->issued;
     station.expires = old->expires;
-    if (station == *old && old->serial >= state.serial) {
+    const bool is_half_spent = io::wall_now() - old->issued > old->expires - io::wall_now();
+    if (station == *old && old->serial >= state.serial && !is_half_spent) {
       return std::nullopt;
     }
     life = std::chrono::ceil<std::chrono::days>(old->expires - old->issued);

@@ -42,8 +42,8 @@ struct Audience {
 };
 
 // The text of the next bundle.txt, if a `life` asks for one, or if users may have a bundle and the
-// folder's is missing or no longer describes the station. While no decoy is listed, only an opt-out
-// changes it, and only a new one has a missing one replaced.
+// folder's is missing, has spent half of its life, or no longer describes the station. While no
+// decoy is listed, only an opt-out changes it, and only a new one has a missing one replaced.
 std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
                                        config::Bundle station, const State& state,
                                        std::optional<std::chrono::days> life, Audience audience);
