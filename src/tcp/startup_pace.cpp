@@ -1,6 +1,7 @@
 #include "tcp/startup_pace.hpp"
 
 #include <cmath>
+#include <vector>
 
 namespace refract::tcp {
 
@@ -15,6 +16,33 @@ std::optional<Control> StartupPace::control() const {
     return std::nullopt;
   }
   return stale_segments == 1 ? Control::kBbr : Control::kBbrBehindFq;
+}
+
+// The first segment of a bunch is never early. So the sender's schedule is the line under all of
+// those that lies nearest to them: the edge of their lower hull that spans their middle.
+std::optional<Duration> paced_gap(std::span<const Duration> arrivals) {
+  constexpr Duration kBunched = 300us;
+  constexpr size_t kLeastBunches = 4;
+  std::vector<std::ptrdiff_t> firsts;
+  // After a silence the first gap is shorter.
+  for (std::ptrdiff_t place = 1; place < std::ssize(arrivals); ++place) {
+    if (arrivals[place] - arrivals[place - 1] > kBunched) {
+      firsts.push_back(place);
+    }
+  }
+  if (firsts.size() < kLeastBunches) {
+    return std::nullopt;
+  }
+  for (auto from = firsts.begin();;) {
+    const auto gap_to = [&](std::ptrdiff_t place) {
+      return (arrivals[place] - arrivals[*from]) / (place - *from);
+    };
+    const auto to = std::ranges::min_element(from + 1, firsts.end(), {}, gap_to);
+    if (2 * *to > firsts.front() + firsts.back()) {
+      return gap_to(*to);
+    }
+    from = to;
+  }
 }
 
 }  // namespace refract::tcp

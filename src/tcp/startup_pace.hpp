@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "tcp/habits.hpp"
 
 namespace refract::tcp {
@@ -20,5 +22,10 @@ struct StartupPace {
   // Nothing unless our stack would have done the same.
   [[nodiscard]] std::optional<Control> control() const;
 };
+
+// The gap that a pacing sender keeps, from when each segment of a flight arrived. A stall on the
+// way delays some, and a card that merges or cuts segments makes others come with the one before.
+// Nothing if too few came apart to tell.
+std::optional<Duration> paced_gap(std::span<const Duration> arrivals);
 
 }  // namespace refract::tcp

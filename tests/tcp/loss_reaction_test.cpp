@@ -38,5 +38,32 @@ TEST(StartupPace, OnlyThatOfLinuxsBbrIsNamed) {
   EXPECT_EQ((StartupPace{10, 286ms, 10ms, 20}.control()), std::nullopt);
 }
 
+// Of a flight of 20 that BBR sends every 10 ms, and that `shift` moves on its way.
+int percent_of(const std::function<Duration(int, Duration)>& shift) {
+  std::vector<Duration> arrivals;
+  for (int place = 0; place < 20; ++place) {
+    arrivals.push_back(shift(place, std::max<Duration>(place * 10ms - 5ms, 0s)));
+  }
+  return StartupPace{10, 286ms, paced_gap(arrivals).value(), 1}.percent();
+}
+
+TEST(StartupPace, IsMeasuredThoughSegmentsAreLateOrComeTogether) {
+  EXPECT_EQ(percent_of([](int, Duration at) { return at; }), 100);
+  // From the second segment to the last, each of these two would be 164%.
+  EXPECT_EQ(percent_of([](int, Duration at) { return std::max<Duration>(at, 75ms); }), 100);
+  EXPECT_EQ(percent_of([](int, Duration at) { return std::min<Duration>(at, 115ms); }), 100);
+  for (int late = 1; late < 20; ++late) {
+    EXPECT_EQ(percent_of([&](int place, Duration at) { return at + (place == late ? 4ms : 0ms); }),
+              100);
+  }
+}
+
+TEST(StartupPace, AnotherIsMeasuredAsItIsAndNoneFromAFewBunches) {
+  EXPECT_EQ(percent_of([](int, Duration at) { return at * 1042 / 1000; }), 96);
+  EXPECT_EQ(percent_of([](int, Duration at) { return at * 76 / 100; }), 132);
+  const std::vector<Duration> bunches{0ms, 5ms, 5ms, 5ms, 35ms, 35ms, 35ms, 65ms};
+  EXPECT_EQ(paced_gap(bunches), std::nullopt);
+}
+
 }  // namespace
 }  // namespace refract::tcp

@@ -4,7 +4,7 @@
 
 **Showed** with a broken curl: 3 of 4 sites were unlisted in 29 days.
 
-**Cause.** The week of [bug 1453](../open/1453-survey-keeps-a-dead-site.md) began when most other sites passed. But those were unchanged, so they had not been visited.
+**Cause.** The week of [bug 1453](1453-survey-keeps-a-dead-site.md) began when most other sites passed. But those were unchanged, so they had not been visited.
 
 **Fix.** A failure in the visits or probes starts the week only if the same survey learned another site.
 

@@ -4,7 +4,7 @@
 
 **Showed** with three sites, at every survey.
 
-**Cause.** Since [bug 1451](../open/1451-old-profiles-keep-mended-faults.md), such a site counted toward "most sites failed". It has no record, so it never became overdue.
+**Cause.** Since [bug 1451](1451-old-profiles-keep-mended-faults.md), such a site counted toward "most sites failed". It has no record, so it never became overdue.
 
 **Fix.** Surveyed sites are compared only with each other. One that was listed by hand is compared with all.
 

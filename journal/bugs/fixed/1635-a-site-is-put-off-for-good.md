@@ -4,7 +4,7 @@
 
 **Showed** as a site that was still listed after 24 days of status 429.
 
-**Cause.** The fix of [bug 1453](../open/1453-survey-keeps-a-dead-site.md) cleared the date of the first failure whenever a survey had findings, as one that puts a site off has.
+**Cause.** The fix of [bug 1453](1453-survey-keeps-a-dead-site.md) cleared the date of the first failure whenever a survey had findings, as one that puts a site off has.
 
 **Fix.** Only a pass clears it.
 

@@ -3,7 +3,7 @@
 **Found** by a developer (a model), on Linux 7.3, with several labs on two cores of an overloaded machine.
 
 **Shows** as "at 163% of its pace, with 1 made at once", in `test_a_site_that_turns_to_bbr_is_learned_again` and its neighbours. It showed in three labs of ten, one of them with the programs of 0c79bfe6.
-In that one all of seven checks failed, and in another one of four. The figure was the same in each failure that was read, so it is no jitter. A survey would unlist such a site.
+In that one all of seven checks failed, and in another one of four. The figure was the same in each failure that was read, so it is no jitter. A survey would then have unlisted such a site.
 
 **Tried.** Sixteen checks in four further labs passed, with and without the server's `tcp_metrics`. The machine was less busy by then.
 
@@ -29,3 +29,13 @@ Linux's `tcp_bbr.c` rules out a real pace of 163%, by reading; the copy that was
 - CUBIC with a pace would give 131%, and the check takes nothing in this figure from a profile.
 
 So the check probably miscounts a flight of an odd shape. A sound one measures 99.8%, and 18/11 of that is 163.4. A window that came as 2 and then 8 segments would be taken for one of 6, but gives 166%.
+
+## A third attempt
+
+It did not show in 180 checks in 60 fresh labs under a capture, nor in NCHECKS more without one, on an overloaded machine. So its cause is still not known. Three things changed all the same.
+
+- The check took the pace from just two segments, the second and the last. It now takes it from [all of them](../../decisions/second-look.md). Both shapes that give 18/11 now measure 100%, in `StartupPace.IsMeasuredThoughSegmentsAreLateOrComeTogether`.
+- A survey unlists a site only if a second look, minutes later, refuses it too.
+- A refusal names the gap, the window and the round trip. If 163% comes again, those say which of the three was wrong.
+
+One more lead: after eight tries that all differ, the message quotes the last, whose round trip is always about 610 ms. If that was the message, a fixed error would give the same figure too.

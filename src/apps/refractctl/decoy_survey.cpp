@@ -7,6 +7,7 @@
 #include <absl/strings/str_join.h>
 
 #include <atomic>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -56,6 +57,8 @@ struct Job {
   bool unfit = false;
   bool unwanted = false;
   bool unlearned = false;
+  // It is unfit by this machine's measurements alone.
+  bool is_measured = false;
   // What the other sites show. Most of them failed too; or enough passed where this one failed.
   bool most_failed = false;
   bool stands_out = false;
@@ -174,14 +177,6 @@ SurveyOptions options_for(const SiteRecord& record, const Options& options) {
           record.consent};
 }
 
-// Whether it could be newly listed. Earlier learners had faults that their profiles keep.
-bool is_up_to_standard(const std::string& stored, const tls::Persona& persona) try {
-  const cover::Profile profile = cover::Profile::parse(as_bytes(stored));
-  return !profile.vetting.lack("") && !flaw_of(profile, persona);
-} catch (const Error&) {
-  return false;
-}
-
 Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner,
                  const Options& given, bool by_name) {
   std::optional<SiteRecord> record;
@@ -210,7 +205,8 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
   };
   try {
     Surveyed found = survey_site(examiner, job.host, options, may_stand ? record : std::nullopt,
-                                 job.table, job.in_use, job.embedding, require_consent);
+                                 record ? record->doubted : 0, job.table, job.in_use, job.embedding,
+                                 require_consent);
     if (posts && found.put_off) {
       throw Error("{}", found.news);
     }
@@ -249,6 +245,8 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
   }
 } catch (const std::exception& error) {
   job.unfit = dynamic_cast<const io::Unfit*>(&error) != nullptr || job.is_overdue();
+  job.is_measured = dynamic_cast<const io::Unfit*>(&error) != nullptr &&
+                    dynamic_cast<const io::KeptOut*>(&error) == nullptr;
   job.unwanted = dynamic_cast<const io::Unwanted*>(&error) != nullptr;
   job.unlearned = dynamic_cast<const Unlearned*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
@@ -297,7 +295,7 @@ void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Exa
 }
 
 // A failure that most sites share says nothing of this one. Only those count that were put to the
-// same test: one that was listed by hand gets handshakes alone, and an unchanged one no visits.
+// same test: one that was listed by hand is not crawled, and an unchanged one no visits.
 void compare(std::vector<Job>& jobs) {
   std::ptrdiff_t lead_of_all = 0;
   std::ptrdiff_t lead_of_surveyed = 0;
@@ -311,6 +309,36 @@ void compare(std::vector<Job>& jobs) {
     job.most_failed = (job.is_by_hand ? lead_of_all : lead_of_surveyed) < 0;
     job.stands_out = !job.most_failed && (can_learn || !job.unlearned);
   }
+}
+
+// A spell on the way can spoil any measurement, so one unlists no site. The second look is in this
+// survey and not in tomorrow's, since users would stand out until then.
+void look_again(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
+                const Options& options, bool by_name) {
+  const auto is_in_doubt = [](const Job& job) {
+    return job.to_unlist() && job.is_measured && !job.is_spared();
+  };
+  std::vector<Job> again;
+  unsigned seconds = 0;
+  for (const Job& job : jobs | std::views::filter(is_in_doubt)) {
+    again.push_back({job.host, job.table, job.record, job.in_use, job.is_by_hand});
+    again.back().embedding = job.embedding;
+    const std::optional<SiteRecord> record = by_name ? std::nullopt : parse_record(job.record);
+    seconds = std::max(
+        seconds, record ? options_for(*record, options).timeout_seconds : options.timeout_seconds);
+  }
+  if (again.empty()) {
+    return;
+  }
+  fmt::print("Looking again in {} s at {} site(s) that would be unlisted.\n", seconds,
+             again.size());
+  std::fflush(stdout);
+  std::this_thread::sleep_for(1s * seconds);
+  run_all(files, again, examiner, options, by_name);
+  for (const Job& second : again) {
+    *std::ranges::find(jobs, second.host, &Job::host) = second;
+  }
+  compare(jobs);
 }
 
 void note_findings(Change& change, const Job& job) {
@@ -471,6 +499,7 @@ void survey(const io::FleetFiles& files, Options options) {
   add_embedded(files, jobs, examiner, options);
 
   compare(jobs);
+  look_again(files, jobs, examiner, options, by_name);
   const size_t working = std::ranges::count_if(jobs, &Job::passed);
   const size_t dropped = save(files, jobs, std::move(relearning));
   if (std::ranges::any_of(jobs, &Job::is_spared)) {
@@ -522,7 +551,7 @@ void add_decoy_survey(CLI::App& app) {
       ->check(CLI::Range(0, 4000));
   command
       ->add_option("--seconds", options->timeout_seconds,
-                   "The longest of a server's timeouts to wait for")
+                   "The longest of a server's timeouts to wait for, and the wait for a second look")
       ->check(CLI::Range(1, 3600));
   command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
   // Learns POSTs, and with the next two, uploads: sending 1 MB then cost 3.6 MB, against 12 to 414

@@ -35,6 +35,9 @@ std::optional<std::string> doubt_about(const io::Crawler::Crawl& crawl,
   if (drift && drift->is_sweeping() && sizes.size() <= kMostOfANotice) {
     return fmt::format("its pages have given way to {}, as to a maintenance notice", sizes.size());
   }
+  if (!drift && crawl.answers_all_alike && crawl.pages.front().objects.empty()) {
+    return "it gives one bare page for every path, as a maintenance notice does";
+  }
   return std::nullopt;
 }
 

@@ -35,6 +35,11 @@ struct Passing : Error {
   using Error::Error;
 };
 
+// Its pages show that, and only time tells it from a site that is built so.
+struct Doubted : Passing {
+  using Passing::Passing;
+};
+
 Duration pause_of(const SurveyOptions& options) {
   return std::chrono::duration_cast<Duration>(options.pause * 1s);
 }
@@ -284,7 +289,7 @@ io::Site reach(const Examiner& examiner, const std::string& host,
   throw Error("{}", failure);
 }
 
-// Throws io::Unfit if the embedder allows no visit, since an outdated profile then stays so.
+// Throws io::KeptOut if the embedder allows no visit, since an outdated profile then stays so.
 std::vector<io::Crawler::Page> open_pages(const Examiner& examiner, const Embedding& embedding,
                                           const SurveyOptions& options) try {
   try {
@@ -300,13 +305,13 @@ std::vector<io::Crawler::Page> open_pages(const Examiner& examiner, const Embedd
   const io::Crawler crawler = crawler_of(examiner, site, options);
   std::erase_if(pages, [&](const io::Crawler::Page& page) { return !crawler.is_open(page.url); });
   if (pages.empty()) {
-    throw io::Unfit("its robots.txt closes those pages");
+    throw io::KeptOut("its robots.txt closes those pages");
   }
   return pages;
 } catch (const io::Unwanted&) {
   throw;
-} catch (const io::Unfit& error) {
-  throw io::Unfit("{}{}: {}", kByPagesOf, embedding.site, error.what());
+} catch (const io::KeptOut& error) {
+  throw io::KeptOut("{}{}: {}", kByPagesOf, embedding.site, error.what());
 } catch (const Error& error) {
   throw Error("{}{}: {}", kByPagesOf, embedding.site, error.what());
 }
@@ -319,7 +324,7 @@ io::Browsing::Habits plan_visits(const Examiner& examiner, io::Crawler& crawler,
   const io::Crawler::Crawl crawl =
       has_pages ? crawler.find_pages(kPages) : sample(crawler, embedding.files);
   if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
-    throw Passing("{}", *doubt);
+    throw Doubted("{}", *doubt);
   }
   record.sizes.clear();
   for (const io::Crawler::Page& page : crawl.pages | std::views::take(kSamples)) {
@@ -363,7 +368,7 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
   }
 
   const bool has_lasted =
-      listed && listed->doubted != 0 && 1s * (record.learned - listed->doubted) > kLongestDoubt;
+      record.doubted != 0 && 1s * (record.learned - record.doubted) > kLongestDoubt;
   const io::Browsing::Habits habits =
       plan_visits(examiner, *crawler, embedding, drift, has_lasted, record);
   // Its idle connection would count against a site's limit.
@@ -378,6 +383,7 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
     probe_into(profile, site, checked.sending, record);
     found.profile = io::store_surveyed(profile);
     found.news += describe(profile);
+    record.doubted = 0;
   } catch (const io::Unfit&) {
     throw;
   } catch (const Passing&) {
@@ -387,7 +393,39 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
   }
 }
 
+// The whole probe is the second look. A profile that could not be listed anew stays as it is.
+void renew_timers(const Examiner& examiner, const config::Decoy& table, const Passed& passed,
+                  const SurveyOptions& options, Surveyed& found) try {
+  const std::string stored = io::read_file(examiner.files.resolve(table.profile));
+  const cover::Profile was = cover::Profile::parse(as_bytes(stored));
+  const auto& [address, checked] = *passed.begin();
+  const io::Site site = examiner.site(table.name, {address, table.port});
+  if (io::keeps_idle_timeout(site, was, 1s * options.timeout_seconds)) {
+    return;
+  }
+  if (!is_up_to_standard(stored, examiner.persona)) {
+    throw Error("its idle timeout is not its profile's; learn and add it again");
+  }
+  cover::Profile profile = was;
+  probe_into(profile, site, checked.sending, options);
+  if (io::is_alike(profile.limits.idle.ms * 1ms, was.limits.idle)) {
+    return;
+  }
+  found.profile = io::store_surveyed(profile);
+  found.news = fmt::format("its idle timeout is {:.1f} s now, so it was probed again",
+                           profile.limits.idle.ms / 1e3);
+} catch (const Error& error) {
+  found.warnings.emplace_back(error.what());
+}
+
 }  // namespace
+
+bool is_up_to_standard(const std::string& stored, const tls::Persona& persona) try {
+  const cover::Profile profile = cover::Profile::parse(as_bytes(stored));
+  return !profile.vetting.lack("") && !flaw_of(profile, persona);
+} catch (const Error&) {
+  return false;
+}
 
 bool holds_only_get(const cover::Profile& profile) {
   const auto is_other = [&](const cover::Part& part) {
@@ -412,7 +450,7 @@ Embedding embedding_of(const SiteRecord& record) {
 
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::optional<config::Decoy>& table, bool in_use,
+                     int64_t doubted, const std::optional<config::Decoy>& table, bool in_use,
                      const Embedding& embedding, const std::function<void()>& before_each) {
   examiner.require_consent(host);
   // Nothing tells where a removed site was listed, so its users may need any of its addresses.
@@ -421,6 +459,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
                                                     : std::vector<IpAddress>();
   const io::Addresses addresses = io::addresses_of(host, listed_at);
   Surveyed found{.record = {options, io::wall_now().time_since_epoch() / 1s}};
+  found.record.doubted = doubted;
   found.record.embedder = embedding.site;
   found.record.pages = embedding.pages;
   const Passed passed =
@@ -456,12 +495,12 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   try {
     survey_content(examiner, site, probe, listed, embedding, found);
   } catch (const Passing& passing) {
-    if (!listed) {
+    if (!listed && dynamic_cast<const Doubted*>(&passing) == nullptr) {
       throw;
     }
     const int64_t today = found.record.learned;
-    found.record = *listed;
-    found.record.doubted = listed->doubted != 0 ? listed->doubted : today;
+    found.record = listed.value_or(found.record);
+    found.record.doubted = doubted != 0 ? doubted : today;
     found.news = fmt::format("{}, so it was not learned", passing.what());
     found.put_off = true;
   }
@@ -478,6 +517,7 @@ Surveyed check_again(const Examiner& examiner, const config::Decoy& table, Surve
   if (control_of(examiner.files, table.profile).value_or(sending.control) != sending.control) {
     throw io::Unfit("{}, unlike its profile; learn and add it again", sending.text);
   }
+  renew_timers(examiner, table, passed, options, found);
   return found;
 }
 

@@ -81,16 +81,21 @@ struct Unlearned : Error {
   using Error::Error;
 };
 
+// Whether it could be newly listed. Earlier learners had faults that their profiles keep.
+bool is_up_to_standard(const std::string& stored, const tls::Persona& persona);
+
 bool holds_only_get(const cover::Profile& profile);
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
 // if that fails; io::Unfit is the one kind that unlists. It is `in_use` if users may hold it.
+// `doubted` is its record's, whether or not that still describes it.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::optional<config::Decoy>& table, bool in_use,
+                     int64_t doubted, const std::optional<config::Decoy>& table, bool in_use,
                      const Embedding& embedding, const std::function<void()>& before_each);
 
-// Checks the addresses of a site that was listed by hand, and sends it no request. Throws likewise.
+// Checks the addresses of a site that was listed by hand, and makes one visit to see its idle
+// timeout. If that has changed, the result has its profile, probed anew. Throws likewise.
 Surveyed check_again(const Examiner& examiner, const config::Decoy& table, SurveyOptions options);
 
 // Learns a listed site again, from as many new visits as `record` says. It makes no probe, so the

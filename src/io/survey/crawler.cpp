@@ -131,9 +131,10 @@ void Crawler::read_robots() {
   if (robots.is_error()) {
     throw Error("its robots.txt answers with status {}", robots.status);
   }
-  robots_ = Robots(robots.status / 100 == 2 ? robots.body : "", kProduct);
+  robots_text_ = robots.status / 100 == 2 ? robots.body : "";
+  robots_ = Robots(robots_text_, kProduct);
   if (!is_open(front_page_)) {
-    throw Unfit("its robots.txt asks robots to stay away");
+    throw KeptOut("its robots.txt asks robots to stay away");
   }
 }
 
@@ -185,6 +186,7 @@ Crawler::Crawl Crawler::find_pages(size_t most) {
     if (answer.status != 200) {
       continue;
     }
+    crawl.answers_all_alike = pages.empty() && answer.body == robots_text_;
     Page& page = pages.emplace_back(Page{url, answer.body.size()});
     if (absl::StrContains(answer.type, "html")) {
       std::ranges::for_each(links_in(url, answer.body, "//a/@href"), enqueue);

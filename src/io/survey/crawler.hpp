@@ -43,6 +43,8 @@ class Crawler {
     std::vector<Page> pages;
     // How many others answered with status 429 or 5xx.
     size_t errors = 0;
+    // It has one page, and gave that for robots.txt too.
+    bool answers_all_alike = false;
   };
 
   // `roots` is PEM. Reads robots.txt, and throws Error unless that leaves the front page open.
@@ -69,6 +71,7 @@ class Crawler {
   void read_robots();
 
   std::string front_page_;
+  std::string robots_text_;
   Robots robots_;
   Duration pause_;
   std::function<void()> before_contact_;

@@ -279,7 +279,23 @@ DrawnVisit draw_for_probe(const cover::Profile& profile) {
   return {draw(profile, seed), outline_of(profile, seed).abandoned.has_value()};
 }
 
+// A long timer fires late by up to an eighth.
+Duration slack_of(const cover::Timeout& usual) { return kLongestParting + usual.ms * 1ms / 8; }
+
 }  // namespace
+
+bool is_alike(Duration seen, const cover::Timeout& usual) {
+  return std::chrono::abs(seen - usual.ms * 1ms) <= slack_of(usual);
+}
+
+bool keeps_idle_timeout(const Site& site, const cover::Profile& profile, Duration patience) {
+  const DrawnVisit visit = draw_for_probe(profile);
+  const cover::Timeout& usual = profile.limits.idle;
+  const Duration latest = usual.ms * 1ms + slack_of(usual);
+  const auto idle =
+      probe_timeout(site, profile, visit, visit.ending.client, std::min(patience, latest));
+  return idle ? is_alike(idle->ms * 1ms, usual) : patience < latest;
+}
 
 void probe_limits(const Site& site, cover::Profile& profile, Duration patience) {
   const DrawnVisit visit = draw_for_probe(profile);

@@ -63,11 +63,12 @@ class Caller {
   struct Flight {
     // By sequence number. A card may have merged several into one.
     std::map<tcp::Seq, Bytes> segments;
-    // From the first of them to the second, and to the last.
-    Duration first_gap{};
-    Duration spread{};
+    // When each came, from the first of them on.
+    std::vector<Duration> arrivals;
     // Those that did not acknowledge all that we had sent.
     int stale = 0;
+
+    [[nodiscard]] Duration spread() const { return arrivals.empty() ? 0s : arrivals.back(); }
   };
 
   Caller(const Endpoint& server, tcp::Seq first)
@@ -122,9 +123,10 @@ class Caller {
           first = arrival->at;
           deadline = now() + hold;
         }
-        flight.segments[seq] = to_bytes(in.bytes(std::min<size_t>(in.remaining(), kTinySegment)));
-        flight.spread = arrival->at - first;
-        flight.first_gap = flight.segments.size() == 2 ? flight.spread : flight.first_gap;
+        const ByteView payload = in.bytes(std::min<size_t>(in.remaining(), kTinySegment));
+        if (flight.segments.emplace(seq, to_bytes(payload)).second) {
+          flight.arrivals.push_back(arrival->at - first);
+        }
         flight.stale += arrival->segment.ack != next_ ? 1 : 0;
       }
     }
@@ -274,9 +276,11 @@ tcp::StartupPace time_startup(const Site& site, Duration hold) {
   if (answer.segments.size() < 6 || initial_window < 1) {
     throw Spoiled("its handshake is too short to show its pace");
   }
-  // After a silence the first gap is shorter.
-  return {initial_window, opening.round_trip,
-          (answer.spread - answer.first_gap) / (std::ssize(answer.segments) - 2), answer.stale};
+  const std::optional<Duration> gap = tcp::paced_gap(answer.arrivals);
+  if (!gap) {
+    throw Spoiled("its segments came in bunches, which hid its pace");
+  }
+  return {initial_window, opening.round_trip, *gap, answer.stale};
 }
 
 tcp::LossReaction react(const Site& site, Duration hold) {
@@ -310,17 +314,21 @@ tcp::LossReaction react(const Site& site, Duration hold) {
     throw Spoiled(
         "its handshake is too short to fill two windows, as with a lone small certificate");
   }
-  return {first_window, static_cast<int>(answer.segments.size()), answer.spread, opening.round_trip,
-          caller.has_sack()};
+  return {first_window, static_cast<int>(answer.segments.size()), answer.spread(),
+          opening.round_trip, caller.has_sack()};
 }
 
 // Without SACK, a server that has seen reordering on this path sends new segments for longer before
 // it calls one lost. Those would count as its answer to the loss.
 void require_prompt_repeat(const Site& site, Duration hold) {
-  constexpr size_t kUsualReports = 3;
+  // Linux takes the first report for a window update, since it is our first packet after the hello.
+  // The next two each draw a new segment, and the last the repeat.
+  constexpr size_t kReports = 4, kUsualAnswer = 3;
   Opening opening(site, hold, 1);
-  opening.caller.report_loss(opening.window, 1, 1 + kUsualReports);
-  if (!opening.caller.await(hold).segments.contains(opening.window.segments.begin()->first)) {
+  opening.caller.report_loss(opening.window, 1, 1 + kReports);
+  const Caller::Flight answer = opening.caller.await(hold);
+  if (!answer.segments.contains(opening.window.segments.begin()->first) ||
+      answer.segments.size() > kUsualAnswer) {
     throw Spoiled("it has no SACK, and remembers reordering on the way from here");
   }
   // All this takes two of its round trips, and after three its timer repeats the segment anyway.
@@ -329,7 +337,8 @@ void require_prompt_repeat(const Site& site, Duration hold) {
   }
 }
 
-Sending try_once(const Site& site, Duration hold) {
+// `figures` gets those of a refusal that differ from try to try.
+Sending try_once(const Site& site, Duration hold, std::string& figures) {
   // Against a longer round trip, the jitter of the way is under a percent.
   constexpr Duration kLongerHold = 200ms;
   const auto named = [](tcp::Control control, int window) {
@@ -351,6 +360,9 @@ Sending try_once(const Site& site, Duration hold) {
   if (const auto control = pace.control()) {
     return named(*control, pace.initial_window);
   }
+  figures =
+      fmt::format(" (a segment every {:.1f} ms, after a window of {} and a round trip of {} ms)",
+                  pace.gap / 1.0ms, pace.initial_window, pace.round_trip / 1ms);
   return {Sending::Kind::kOther,
           fmt::format("{}, but not as Linux's BBR does: at {}% of its pace, with {} made at once",
                       *difference, pace.percent(), pace.stale_segments)};
@@ -372,12 +384,15 @@ Sending try_loss(const Site& site) {
   std::string last;
   for (int tries = 1; tries <= kTries; ++tries) {
     try {
-      Sending sending = try_once(site, tries * kHoldStep);
+      std::string figures;
+      Sending sending = try_once(site, tries * kHoldStep, figures);
       // A stall can add a loss probe to the window.
       const bool is_stock = sending.control == tcp::Control::kCubic &&
                             sending.initial_window == tcp::Habits().initial_window;
       const int needed = sending.kind == Sending::Kind::kOther ? kAlike : is_stock ? 1 : 2;
-      if (++seen[{sending.text, sending.initial_window}] == needed) {
+      const int alike = ++seen[{sending.text, sending.initial_window}];
+      sending.text += figures;
+      if (alike == needed) {
         return sending;
       }
       last = sending.text;

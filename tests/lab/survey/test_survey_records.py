@@ -3,10 +3,12 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -105,9 +107,9 @@ def test_a_site_that_was_listed_by_hand_is_checked_too(operator: Operator, tmp_p
     # The sites share a server, and where all fail none is unlisted.
     for other in operator.names[1:]:
         operator.ctl("decoy", "remove", other)
-    assert f"unchanged  {name}" in operator.ctl("decoy", "survey")
+    assert f"unchanged  {name}" in operator.ctl("decoy", "survey", *QUICK)
     with congestion_control(operator.lab, "reno"):
-        assert "keeps 5 segments of 10" in operator.ctl("decoy", "survey", ok=False)
+        assert "keeps 5 segments of 10" in operator.ctl("decoy", "survey", *QUICK, ok=False)
     assert not list(operator.folder.glob("surveys/*"))
 
 
@@ -162,6 +164,39 @@ def test_a_server_without_sack_that_remembers_reordering_is_not_judged(
         finally:
             lab.output("docs", ["sysctl", "net.ipv4.tcp_sack=1"])
             lab.output("docs", forget)
+
+
+@pytest.mark.parametrize("control, verdict", [("cubic", "it sends as CUBIC does"),
+                                              ("reno", "where CUBIC keeps 6")])
+def test_a_server_without_sack_is_judged(operator: Operator, control: str, verdict: str) -> None:
+    lab = operator.lab
+    with congestion_control(lab, control):
+        lab.output("docs", "ip tcp_metrics flush all".split())
+        lab.output("docs", ["sysctl", "net.ipv4.tcp_sack=0"])
+        try:
+            said = operator.ctl("decoy", "check", operator.names[0], "--address",
+                                lab.plan.sites[0].ipv4, ok=control == "cubic")
+        finally:
+            lab.output("docs", ["sysctl", "net.ipv4.tcp_sack=1"])
+    assert verdict in said and "did not show" not in said
+
+
+def test_one_bad_look_unlists_no_site(operator: Operator) -> None:
+    name, other = operator.names[:2]
+    operator.resolve(other, operator.lab.plan.sites[1].ipv6)
+    words = [BIN / "refractctl", "decoy", "survey", name, other, "--seconds", 3]
+    with ExitStack() as spell:
+        spell.enter_context(congestion_control(operator.lab, "reno"))
+        with subprocess.Popen(operator.lab.command("operator", words), cwd=operator.folder,
+                              stdout=subprocess.PIPE, text=True) as survey:
+            assert survey.stdout and any(line.startswith("Looking") for line in survey.stdout)
+            survey.send_signal(signal.SIGSTOP)
+            try:
+                spell.close()
+            finally:
+                survey.send_signal(signal.SIGCONT)
+            assert f"unchanged  {name}" in survey.stdout.read()
+    assert survey.returncode == 0 and name in operator.listed()
 
 
 def give_consent(operator: Operator, name: str) -> None:
@@ -265,19 +300,20 @@ def test_a_site_can_opt_out_of_a_recorder_that_has_outlived_a_restore(operator: 
         assert f"failed     {name}" in recorder.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1453")
 def test_a_notice_at_a_sites_first_survey_is_not_learned(operator: Operator,
                                                          tmp_path: Path) -> None:
     name = operator.names[0]
     operator.ctl("decoy", "remove", name)
     notice = f'add_header Set-Cookie id={"x" * 300}; default_type text/html; return 200 "Soon";'
     with operator.serving(notice, tmp_path / "log"):
-        operator.lab.run("operator", [BIN / "refractctl", "decoy", "survey", name, *QUICK],
-                         cwd=operator.folder)
-    assert name not in operator.listed()
+        assert f"put off    {name}" in operator.ctl("decoy", "survey", name, *QUICK, ok=False)
+        assert name not in operator.listed()
+        later = operator.copy(tmp_path)
+        amend(later, name, doubted=amend(later, name)["doubted"] - 4 * 86_400)
+        assert f"learned    {name}" in later.ctl("decoy", "survey", name, *QUICK)
+    assert f"learned    {name}" in operator.ctl("decoy", "survey")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1451")
 def test_a_profile_that_was_listed_by_hand_keeps_no_wrong_timer(operator: Operator,
                                                                 tmp_path: Path) -> None:
     name, *others = operator.names
@@ -287,10 +323,10 @@ def test_a_profile_that_was_listed_by_hand_keeps_no_wrong_timer(operator: Operat
     for other in others:
         operator.ctl("decoy", "remove", other)
     with operator.serving("keepalive_timeout 500ms;", tmp_path / "log"):
-        done = operator.lab.run("operator", [BIN / "refractctl", "decoy", "survey"],
-                                cwd=operator.folder, capture_output=True, text=True)
-    if f"unchanged  {name}" in done.stdout:
-        pytest.fail("its idle timeout is no longer its server's")
+        assert f"relearned  {name}: its idle timeout" in operator.ctl("decoy", "survey")
+        assert f"unchanged  {name}" in operator.ctl("decoy", "survey")
+    assert len(operator.listed()[name]["earlier_profiles"]) == 1
+    assert not list(operator.folder.glob("surveys/*"))
 
 
 def test_embedded_hosts_are_unlisted_though_they_are_most_sites(operator: Operator) -> None:

@@ -1,4 +1,4 @@
-# Bug 2044: the check refuses a sound CUBIC site without SACK (open)
+# Bug 2044: the check refuses a sound CUBIC site without SACK
 
 **Found** by a tester (a model), on the real programs.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `require_prompt_repeat` sends three ACKs, and the server repeats only at the fourth. It probably takes the first for a window update. So the tests of bugs 1457 and 1864, which expect only refusals, prove little.
 
-**Fix.** None has been tried. A fourth report alone could pass Reno with a reordering of 4, on a server that counts the first. A fix should also allow only two new segments before the repeat.
+**Fix.** Linux takes the first report for a window update, since it is the first packet after the hello. The check sends four, and allows only two new segments beside the repeat.
 
-**Test.** None yet.
+**Test.** `test_a_server_without_sack_is_judged`, with CUBIC and with Reno. The tests of bugs 1457 and 1864 still pass.
