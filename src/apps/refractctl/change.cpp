@@ -13,6 +13,7 @@
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_records.hpp"
+#include "apps/refractctl/stateless.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
 #include "wire/error.hpp"
 
@@ -25,15 +26,8 @@ bool lists(const std::vector<uint8_t>& keys, uint8_t id) {
   return std::ranges::count(keys, id) > 0;
 }
 
-// Before the folder's first state, its last fleet file tells.
 std::vector<uint8_t> live_keys(const FleetFiles& files, const State& last) {
-  if (!last.id.empty() || !exists(files.resolve(kSentName))) {
-    return last.keys;
-  }
-  std::vector<uint8_t> keys = FleetFiles(files.resolve(kSentName)).fleet().keys;
-  std::erase_if(keys,
-                [&](uint8_t id) { return !exists(files.key_path(fmt::format("tag-{}", id))); });
-  return keys;
+  return last.id.empty() ? stateless::live_keys(files) : last.keys;
 }
 
 void require_live_keys(const FleetFiles& files, const State& last, const config::Fleet& fleet) {

@@ -187,7 +187,7 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
     return check_again(examiner, job.table.value(), SurveyOptions(given));
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
-  // Users repeat what a profile holds. A consent may have ended, and 0.3.0 asked for none.
+  // Users repeat what a profile holds. Its consent may have ended, or never been given.
   const bool posts = record && job.table && !options.consent.posts &&
                      !file_holds_only_get(files.resolve(job.table->profile));
   const std::string stored = job.table ? files.read(job.table->profile).value_or("") : "";

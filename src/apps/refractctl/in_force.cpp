@@ -174,7 +174,7 @@ void hold_new_taps_back(const FleetFiles& files, const Change& change, config::F
       const auto was = std::ranges::find(fleet.taps, tap.name, &config::Node::name);
       return was != fleet.taps.end() && was->source_filter;
     };
-    // Version 0.5.0 exported a tap without saving the edit that listed it.
+    // Nodes may run a copy of an edit that no change has saved.
     const bool serves = find_node(change.in_force, tap.name) ? serves_in(change.in_force)
                                                              : change.lingers(files, serves_in);
     if (!serves && !text.get("tap", tap.name, "source_filter")) {

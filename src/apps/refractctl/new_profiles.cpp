@@ -5,6 +5,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/stateless.hpp"
 #include "cover/learn/public_targets.hpp"
 #include "io/survey/profile_size.hpp"
 #include "wire/error.hpp"
@@ -45,22 +46,13 @@ std::optional<std::string> lack_of(const io::Path& path, const io::Path& listed)
   return old && (old->id == profile->id || is_probe_of(*old, *profile)) ? std::nullopt : lack;
 }
 
-// By host, the files of the profiles that users may have. Before the folder's first state, a bundle
-// may have been made from the fleet file as it stands.
+// By host, the files of the profiles that users may have.
 std::map<std::string, std::string> listed_files(const io::FleetFiles& files, const State& last) {
   std::map<std::string, std::string> names;
   for (const auto& [host, hash] : last.profiles) {
     names[host] = archive_name(hash);
   }
-  const io::Path sent = files.resolve(kSentName);
-  if (last.id.empty() && (exists(sent) || exists(files.bundle_path()))) {
-    const config::Fleet fleet =
-        (exists(files.bundle_path()) ? files : io::FleetFiles(sent)).fleet();
-    for (const config::Decoy& decoy : fleet.decoys) {
-      names[decoy.name] = decoy.profile;
-    }
-  }
-  return names;
+  return last.id.empty() ? stateless::listed_files(files) : names;
 }
 
 }  // namespace

@@ -1,35 +1,12 @@
 #include "apps/refractctl/opt_outs.hpp"
 
 #include "apps/refractctl/profile_history.hpp"
+#include "apps/refractctl/stateless.hpp"
 #include "cover/profile.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
 namespace {
-
-void note_file(const io::FleetFiles& files, const std::string& host, const std::string& name,
-               State& state) try {
-  note_starter(state, host, io::read_file(files.resolve(name)));
-} catch (const Error&) {
-  return;
-}
-
-// Version 0.3.0 noted no starter. Only the folder's copies and its last fleet file tell of them.
-void note_starters_before_first_state(const io::FleetFiles& files, const config::Fleet& sent,
-                                      State& state) {
-  for (const auto& [host, hashes] : archived_profiles(files)) {
-    for (const std::string& hash : hashes) {
-      if (!state.profiles.contains(host) || state.profiles.at(host) != hash) {
-        note_file(files, host, archive_name(hash), state);
-      }
-    }
-  }
-  for (const config::Decoy& decoy : sent.decoys) {
-    for (const std::string& name : decoy.earlier_profiles) {
-      note_file(files, decoy.name, name, state);
-    }
-  }
-}
 
 config::OptOut parse_mark(const std::string& hex) {
   const Bytes mark = from_hex(hex).value();
@@ -46,11 +23,18 @@ void note_starter(State& state, const std::string& host, std::string_view profil
   return;
 }
 
+void note_starter_in(const io::FleetFiles& files, const std::string& host, const std::string& name,
+                     State& state) try {
+  note_starter(state, host, io::read_file(files.resolve(name)));
+} catch (const Error&) {
+  return;
+}
+
 void note_former_starters(const io::FleetFiles& files, const config::Fleet& fleet,
                           const State& before, State& state) {
   const config::Fleet sent = last_sent(files);
   if (before.id.empty()) {
-    note_starters_before_first_state(files, sent, state);
+    stateless::note_starters(files, state);
   }
   for (const std::vector<config::Decoy>* list : {&fleet.opted_out, &sent.decoys, &sent.unlisted}) {
     for (const config::Decoy& decoy : *list) {
@@ -58,21 +42,21 @@ void note_former_starters(const io::FleetFiles& files, const config::Fleet& flee
         continue;
       }
       for (const std::string& name : profiles_of(decoy)) {
-        note_file(files, decoy.name, name, state);
+        note_starter_in(files, decoy.name, name, state);
       }
     }
   }
   for (const auto& [host, hashes] : state.former) {
     if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) > 0) {
       for (const std::string& hash : hashes) {
-        note_file(files, host, archive_name(hash), state);
+        note_starter_in(files, host, archive_name(hash), state);
       }
     }
   }
   // A file of the operator's own may have been deleted or replaced since it was sent.
   for (const auto& [host, hash] : before.profiles) {
     if (!state.profiles.contains(host)) {
-      note_file(files, host, archive_name(hash), state);
+      note_starter_in(files, host, archive_name(hash), state);
     }
   }
   // A user may hold a starter for longer than relays keep its profile.
@@ -81,7 +65,7 @@ void note_former_starters(const io::FleetFiles& files, const config::Fleet& flee
       if (const auto last = before.profiles.find(decoy.name);
           last == before.profiles.end() || last->second != state.profiles.at(decoy.name)) {
         for (const std::string& name : decoy.earlier_profiles) {
-          note_file(files, decoy.name, name, state);
+          note_starter_in(files, decoy.name, name, state);
         }
       }
     }

@@ -11,6 +11,9 @@ namespace refract::ctl {
 
 // Passes over a profile that is damaged, or another site's, since that must hold up no opt-out.
 void note_starter(State& state, const std::string& host, std::string_view profile);
+// The same for a file of the folder, which may be missing.
+void note_starter_in(const io::FleetFiles& files, const std::string& host, const std::string& name,
+                     State& state);
 
 // Notes the starters of the sites that have opted out, and of those that had a profile in `before`
 // and have none in `state`. Of a site with another profile than before, it notes the earlier ones.

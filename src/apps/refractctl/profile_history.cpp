@@ -1,5 +1,6 @@
 #include "apps/refractctl/profile_history.hpp"
 
+#include "apps/refractctl/stateless.hpp"
 #include "cover/profile.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -8,38 +9,6 @@ namespace refract::ctl {
 namespace {
 
 using io::FleetFiles;
-
-// A relay's copy if there is one to be had, since the folder's may have been replaced already.
-std::optional<std::string> as_sent(const FleetFiles& folder, const std::vector<Holding>& nodes,
-                                   const std::string& name) {
-  for (const Holding& held : nodes) {
-    try {
-      if (held.fleet && held.fleet->is_relay(held.node)) {
-        return fetch(folder, held.node, name);
-      }
-    } catch (const Error&) {
-      continue;
-    }
-  }
-  return folder.read(name);
-}
-
-// Before the folder's first state, its last fleet file tells.
-io::Hashes last_profiles(const FleetFiles& folder, const std::vector<Holding>& nodes,
-                         const State& state) {
-  io::Hashes hashes = state.profiles;
-  if (state.id.empty() && exists(folder.resolve(kSentName))) {
-    for (const config::Decoy& decoy : FleetFiles(folder.resolve(kSentName)).fleet().decoys) {
-      if (const auto content = as_sent(folder, nodes, decoy.profile)) {
-        const std::string& hash = hashes[decoy.name] = io::content_hash(*content);
-        if (const io::Path path = folder.resolve(archive_name(hash)); !exists(path)) {
-          io::write_file(path, *content);
-        }
-      }
-    }
-  }
-  return hashes;
-}
 
 // Notes the profiles of the sites that had some in `last`, and have none in `state`.
 void note_former(const FleetFiles& folder, const io::Hashes& last, State& state) {
@@ -132,26 +101,18 @@ std::string archive_name(std::string_view hash) {
   return fmt::format("profiles/{}.profile", hash.substr(0, 16));
 }
 
-std::map<std::string, std::vector<std::string>> archived_profiles(const FleetFiles& folder) {
-  std::error_code none;
-  std::vector<io::Path> paths(std::filesystem::directory_iterator(folder.resolve("profiles"), none),
-                              {});
-  std::erase_if(paths, [](const io::Path& path) { return !is_regular_file(path); });
-  std::ranges::sort(paths, std::greater(),
-                    [](const io::Path& path) { return last_write_time(path); });
-  std::map<std::string, std::vector<std::string>> hashes;
-  for (const io::Path& path : paths) {
+std::optional<std::string> as_sent(const FleetFiles& folder, const std::vector<Holding>& nodes,
+                                   const std::string& name) {
+  for (const Holding& held : nodes) {
     try {
-      const std::string content = io::read_file(path);
-      if (const std::string hash = io::content_hash(content);
-          path == folder.resolve(archive_name(hash))) {
-        hashes[cover::Profile::parse(as_bytes(content)).host].push_back(hash);
+      if (held.fleet && held.fleet->is_relay(held.node)) {
+        return fetch(folder, held.node, name);
       }
     } catch (const Error&) {
       continue;
     }
   }
-  return hashes;
+  return folder.read(name);
 }
 
 std::vector<std::string> interleaved(std::vector<std::string> ours,
@@ -198,7 +159,6 @@ std::set<std::string> keep_replaced_profiles(const FleetFiles& folder, const Cha
                                              config::FleetText& text, State& state,
                                              Contents& files) {
   const std::vector<Holding>& nodes = change.nodes;
-  const io::Hashes last = last_profiles(folder, nodes, state);
   const auto archive = [&](const std::string& name) {
     std::string content = io::read_file(folder.resolve(name));
     std::string hash = io::content_hash(content);
@@ -209,14 +169,9 @@ std::set<std::string> keep_replaced_profiles(const FleetFiles& folder, const Cha
   };
   config::Fleet fleet = config::parse_fleet(text.text(), folder.fleet_path().string());
   std::ranges::move(fleet.unlisted, std::back_inserter(fleet.decoys));
-  if (state.id.empty()) {
-    // Nothing else tells of the sites that were removed before the folder's first state.
-    state.former = archived_profiles(folder);
-    std::erase_if(state.former, [&](const auto& site) {
-      return last.contains(site.first) &&
-             std::ranges::count(fleet.decoys, site.first, &config::Decoy::name) > 0;
-    });
-  }
+  const io::Hashes last = state.id.empty()
+                              ? stateless::note_history(folder, nodes, fleet.decoys, state)
+                              : state.profiles;
   state.profiles.clear();
   std::set<std::string> relearned;
   for (const config::Decoy& decoy : fleet.decoys) {

@@ -12,8 +12,9 @@ std::vector<std::string> profiles_of(const config::Decoy& decoy);
 // Where the folder keeps the profile that has this hash, whatever else it is called.
 std::string archive_name(std::string_view hash);
 
-// By host and newest first, the hashes of the copies that the folder has.
-std::map<std::string, std::vector<std::string>> archived_profiles(const io::FleetFiles& folder);
+// A relay's copy if there is one to be had, since the folder's may have been replaced already.
+std::optional<std::string> as_sent(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
+                                   const std::string& name);
 
 // Throws Error if that file is such a copy, which must stay as it is.
 void require_not_archive(const io::Path& path);

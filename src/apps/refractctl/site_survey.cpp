@@ -56,9 +56,8 @@ std::optional<std::string> change_in(const Drift& drift, const SiteRecord& was,
     return fmt::format("{} of {} pages had changed", drift.changed + drift.closed,
                        was.sizes.size());
   }
-  // Their probes saw less of how a server ends its connections.
   if (was.profile.empty()) {
-    return "its profile was from version 0.5.0 or earlier";
+    return "its record does not say which profile it describes";
   }
   return std::nullopt;
 }
