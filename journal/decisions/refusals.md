@@ -34,6 +34,7 @@ Only the first two need no new field in `state.txt`. Nodes read just that file's
 - `note_refusals` finds what a change refuses or takes back by comparing the fleet in force with the proposed one. So a command and an edit by hand count alike.
 - `enforce` makes a fleet file say what the log does. A change and `recover` both call it.
 - A site's record says what the site has consented to, and only the log says that this has ended. `read_record` puts the two together, and `admit` decides in one pass which profile may be listed.
+- `merge_branches` and `Union` join two branches' nodes, keys and decoys.
 - `migration.cpp` is the one reader of older states and records. What it finds gets a fixed mark, so that all copies of a folder agree.
 - An opt-out also gets a mark made from its table. A backup that has no state then still merges rightly, since a site that is listed again has a new date.
 
@@ -46,4 +47,4 @@ The reason for a removal may be that users stand out there, and safety outranks 
 
 An opt-out that an earlier release took back left no trace. If a parted folder of that time still has it, it returns, and `recover` names it. Before, the side file caught most such cases and lost a real opt-out in others ([1450](../bugs/fixed/1450-recover-loses-opt-outs-and-profiles.md)).
 
-Taking in the other branch's profiles and addresses still lies beside the I/O, in `given_up.cpp`. It reads profiles from relays as it goes.
+What asks nodes or files as it goes stays in the command: which relays are still unheard, whether a node may leave or move, and the history of profiles.

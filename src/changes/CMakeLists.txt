@@ -1,3 +1,3 @@
 if(REFRACT_STATION)
-  refract_library(changes refract_config nlohmann_json::nlohmann_json)
+  refract_library(changes refract_config refract_cover nlohmann_json::nlohmann_json)
 endif()

@@ -138,7 +138,7 @@ std::optional<std::string> merge_backplane_keys(const std::vector<Branch>& all, 
   std::set<std::string> live;
   std::set<std::string> left_behind;
   std::optional<std::string> of_unknown_age;
-  for (const auto& [state, text, is_own] : all) {
+  for (const auto& [state, text, is_own, read] : all) {
     const std::string& hash = state.files.at(name);
     if (is_own && state.refusals.standing(No::kBackplaneKey).empty() && !state.follows(chosen.id)) {
       of_unknown_age = hash;

@@ -3,10 +3,8 @@
 // Where folders have parted, `recover` keeps one branch and gives the others up. No refusal is ever
 // given up with them, and a tap that may be in line stays listed.
 
-#include <functional>
-
+#include "changes/migration.hpp"
 #include "changes/news.hpp"
-#include "changes/state.hpp"
 
 namespace refract::ctl {
 
@@ -31,6 +29,8 @@ struct Branch {
   std::string fleet_text;
   // It is the folder's own.
   bool is_own = false;
+  // Gives only what the state vouches for.
+  ReadFile read;
 
   [[nodiscard]] config::Fleet fleet() const;
 };

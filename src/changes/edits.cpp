@@ -20,6 +20,12 @@ bool has(const std::vector<Decoy>& sites, const std::string& host) {
 
 }  // namespace
 
+std::vector<std::string> texts_of(const std::vector<IpAddress>& addresses) {
+  std::vector<std::string> texts(addresses.size());
+  std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
+  return texts;
+}
+
 void opt_out_in(FleetText& text, const Fleet& fleet, std::string_view host) {
   if (const Decoy* known = fleet.find_decoy(host)) {
     text.set(known->name, {"opted_out", "true"});

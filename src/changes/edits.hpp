@@ -12,6 +12,8 @@
 
 namespace refract::ctl {
 
+std::vector<std::string> texts_of(const std::vector<IpAddress>& addresses);
+
 // `fleet` is what `text` says.
 void opt_out_in(config::FleetText& text, const config::Fleet& fleet, std::string_view host);
 

@@ -4,7 +4,7 @@
 
 #include "changes/branches.hpp"
 #include "changes/edits.hpp"
-#include "changes/migration.hpp"
+#include "changes/union.hpp"
 
 namespace refract::ctl::test {
 
@@ -30,6 +30,11 @@ inline std::string decoy_table(const std::string& host, const std::string& more 
 
 inline config::Fleet fleet_of(const std::string& text) { return config::parse_fleet(text, "test"); }
 
+// Each profile's content is its name.
+inline std::optional<std::string> content_of(const std::string& name) {
+  return name.size() == 1 ? std::optional(name) : std::nullopt;
+}
+
 struct Folder : Branch {
   using Edit = std::function<void(config::FleetText&, Intent&)>;
 
@@ -37,7 +42,8 @@ struct Folder : Branch {
     fleet_text = "version = 1\n[station]\nkeys = [1]\n" + tap_table("tap0", 1) +
                  relay_table("relay0", 2) + decoy_table("a.test") + decoy_table("b.test");
     state.notes_sites = true;
-    state.files[kBackplane] = "first key";
+    state.files = {{kBackplane, "first key"}, {"p", config::content_hash("p")}};
+    read = content_of;
     change();
   }
 
@@ -77,6 +83,11 @@ struct Folder : Branch {
     });
   }
 
+  void learn(const std::string& host, const std::string& profile) {
+    state.files[profile] = config::content_hash(profile);
+    set(host, "profile", config::quoted_value(profile));
+  }
+
   void opt_out(const std::string& host) {
     change(
         [&](config::FleetText& text, Intent&) { opt_out_in(text, fleet_of(text.text()), host); });
@@ -97,7 +108,27 @@ struct Folder : Branch {
     give_up_others(states, state);
     state.files[kBackplane] =
         merge_branches(others, std::nullopt, new_mark(), *this, news).value_or("key " + new_mark());
-    change();
+    change([&](config::FleetText& text, Intent&) {
+      Contents files;
+      Union all{text,
+                state,
+                files,
+                news,
+                content_of,
+                [](const config::Fleet&, const std::string& profile) {
+                  return profile == "x" ? std::optional<std::string>("it is flawed") : std::nullopt;
+                }};
+      for (const Branch& other : others) {
+        std::ranges::copy(all.take_in(other), std::back_inserter(clashes));
+      }
+      copies = all.copies;
+      for (const auto& [name, content] : copies) {
+        state.files[name] = config::content_hash(content);
+      }
+      read = [held = copies](const std::string& name) {
+        return held.contains(name) ? held.at(name) : content_of(name);
+      };
+    });
   }
 
   [[nodiscard]] bool lists(const std::string& name) const {
@@ -111,6 +142,8 @@ struct Folder : Branch {
   }
 
   News news;
+  std::vector<std::string> clashes;
+  std::map<std::string, std::string> copies;
 };
 
 }  // namespace refract::ctl::test

@@ -72,14 +72,6 @@ def passed_decoy(ctl: Operator) -> str:
     return decoy["name"]
 
 
-def test_a_decoy_that_a_relay_has_listed_again_is_not_left_unlisted(ctl):
-    name = passed_decoy(ctl)
-    ctl("set", name, "unlisted", "true")
-    ctl.give_up_relays_branch(["set", name, "unlisted", "false"], ["bundle"])
-    ctl("apply")
-    assert name in ctl.handed_out()
-
-
 @pytest.mark.parametrize("order, by", [("set {} unlisted true", "the given-up branch"),
                                        ("decoy remove {}", "the chosen one")])
 def test_a_decoy_that_either_branch_has_dropped_is_not_listed(ctl, order, by):

@@ -122,12 +122,6 @@ void opt_out(const io::FleetFiles& files, const std::string& host) {
 
 }  // namespace
 
-std::vector<std::string> texts_of(const std::vector<IpAddress>& addresses) {
-  std::vector<std::string> texts(addresses.size());
-  std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
-  return texts;
-}
-
 void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& decoy) {
   const config::Decoy* old = change.fleet.find_decoy(decoy.host);
   if (old != nullptr && old->opted_out) {

@@ -12,8 +12,6 @@ struct NewDecoy {
   std::string port;
 };
 
-std::vector<std::string> texts_of(const std::vector<IpAddress>& addresses);
-
 // Lists a decoy, or changes one that the fleet file has. Throws Error if it has opted out.
 void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& decoy);
 

@@ -13,6 +13,8 @@ namespace refract::ctl {
 inline constexpr const char* kSentName = ".fleet.sent";
 // The hash of that copy, from before a change writes its state until it has replaced the copy.
 inline constexpr const char* kReplacedName = ".fleet.replaced";
+// What that copy was, from before `recover` replaces that until it has written the state.
+inline constexpr const char* kGivenUpName = ".fleet.given-up";
 
 // What that copy says, or nothing if it is missing or damaged, which holds up no change.
 config::Fleet last_sent(const io::FleetFiles& files);

@@ -7,9 +7,18 @@
 // exported nor removed.
 
 #include "apps/refractctl/delivery.hpp"
+#include "changes/branches.hpp"
 #include "config/fleet_text.hpp"
 
 namespace refract::ctl {
+
+// A file of a state, from the folder if it is right there, or else from any node that has it.
+std::optional<std::string> find_file(const io::FleetFiles& files, const std::vector<Holding>& nodes,
+                                     const std::string& name, const std::string& hash);
+
+// That state, migrated, with its files from there.
+Branch branch_of(const io::FleetFiles& files, const std::vector<Holding>& nodes,
+                 const State& state);
 
 // Notes in `state` which relays, of `fleet` or of another branch, hold a state that it has given
 // up, or did not say.

@@ -2,7 +2,6 @@
 
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/stateless.hpp"
-#include "cover/profile.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -14,14 +13,6 @@ config::OptOut parse_mark(const std::string& hex) {
 }
 
 }  // namespace
-
-void note_starter(State& state, const std::string& host, std::string_view profile) try {
-  if (const auto parsed = cover::Profile::parse(as_bytes(profile)); parsed.host == host) {
-    state.starters[host].insert(to_hex(config::opt_out_of(cover::starter_profile(parsed))));
-  }
-} catch (const Error&) {
-  return;
-}
 
 void note_starter_in(const io::FleetFiles& files, const std::string& host, const std::string& name,
                      State& state) try {

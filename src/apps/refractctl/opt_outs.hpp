@@ -9,9 +9,7 @@
 
 namespace refract::ctl {
 
-// Passes over a profile that is damaged, or another site's, since that must hold up no opt-out.
-void note_starter(State& state, const std::string& host, std::string_view profile);
-// The same for a file of the folder, which may be missing.
+// note_starter() for a file of the folder, which may be missing.
 void note_starter_in(const io::FleetFiles& files, const std::string& host, const std::string& name,
                      State& state);
 

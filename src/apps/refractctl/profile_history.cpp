@@ -91,16 +91,6 @@ void note_learned(const config::Fleet& in_force, const config::Decoy& decoy,
 
 }  // namespace
 
-std::vector<std::string> profiles_of(const config::Decoy& decoy) {
-  std::vector<std::string> names{decoy.profile};
-  std::ranges::copy(decoy.earlier_profiles, std::back_inserter(names));
-  return names;
-}
-
-std::string archive_name(std::string_view hash) {
-  return fmt::format("profiles/{}.profile", hash.substr(0, 16));
-}
-
 std::optional<std::string> as_sent(const FleetFiles& folder, const std::vector<Holding>& nodes,
                                    const std::string& name) {
   for (const Holding& held : nodes) {
@@ -113,16 +103,6 @@ std::optional<std::string> as_sent(const FleetFiles& folder, const std::vector<H
     }
   }
   return folder.read(name);
-}
-
-std::vector<std::string> interleaved(std::vector<std::string> ours,
-                                     const std::vector<std::string>& theirs) {
-  for (size_t i = 0; i < theirs.size(); ++i) {
-    if (std::ranges::count(ours, theirs[i]) == 0) {
-      ours.insert(ours.begin() + std::min((2 * i) + 1, ours.size()), theirs[i]);
-    }
-  }
-  return ours;
 }
 
 void require_not_archive(const io::Path& path) {

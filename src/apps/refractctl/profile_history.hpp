@@ -3,14 +3,9 @@
 // A user who was away knows only a decoy's older profiles, so none is lost by the way.
 
 #include "apps/refractctl/change.hpp"
+#include "changes/profiles.hpp"
 
 namespace refract::ctl {
-
-// The files of its present profile and its earlier ones, newest first.
-std::vector<std::string> profiles_of(const config::Decoy& decoy);
-
-// Where the folder keeps the profile that has this hash, whatever else it is called.
-std::string archive_name(std::string_view hash);
 
 // A relay's copy if there is one to be had, since the folder's may have been replaced already.
 std::optional<std::string> as_sent(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
@@ -18,10 +13,6 @@ std::optional<std::string> as_sent(const io::FleetFiles& folder, const std::vect
 
 // Throws Error if that file is such a copy, which must stay as it is.
 void require_not_archive(const io::Path& path);
-
-// Merges two lists of hashes that are newest first, so that a cut spares the newest of each.
-std::vector<std::string> interleaved(std::vector<std::string> ours,
-                                     const std::vector<std::string>& theirs);
 
 // For a folder whose last change is given up: notes among the former profiles of `state` those that
 // it last listed, so that the next change keeps them. Adds their copies to `files`.

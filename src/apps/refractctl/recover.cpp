@@ -18,9 +18,6 @@ namespace {
 using io::FleetFiles;
 using Nodes = std::vector<Holding>;
 
-// What .fleet.sent was, from before `recover` replaces that until it has written the state.
-constexpr const char* kGivenUpName = ".fleet.given-up";
-
 // A state and its files, as gathered from the folder and the nodes.
 struct Found {
   State state;
@@ -37,48 +34,6 @@ struct Found {
     return config::parse_fleet(fleet_text(), FleetFiles::kFleetName);
   }
 };
-
-// A file of a state, from the folder if it is right there, or else from any node that has it.
-std::optional<std::string> find_file(const FleetFiles& files, const Nodes& nodes,
-                                     const std::string& name, const std::string& hash) {
-  const bool is_fleet = name == FleetFiles::kFleetName;
-  std::optional<std::string> found;
-  const auto consider = [&](const std::function<std::string()>& read) {
-    try {
-      if (found) {
-        return;
-      }
-      std::string content = read();
-      if (io::content_hash(is_fleet ? with_handoffs(content, true) : content) == hash) {
-        found = std::move(content);
-      }
-    } catch (const Error&) {
-      return;
-    }
-  };
-  for (const char* copy : {name.c_str(), kSentName, kGivenUpName}) {
-    if (is_fleet || copy == name) {
-      consider([&] { return files.read(copy).value_or(""); });
-    }
-  }
-  for (const Holding& held : nodes) {
-    if (!held.failure) {
-      consider([&] { return fetch(files, held.node, name); });
-    }
-  }
-  return found;
-}
-
-// Its fleet file is empty if that is nowhere to be had.
-Branch branch_of(const FleetFiles& files, const Nodes& nodes, const State& state) {
-  const auto read = [&](const std::string& name) {
-    return state.files.contains(name) ? find_file(files, nodes, name, state.files.at(name))
-                                      : std::nullopt;
-  };
-  Branch branch{state, read(FleetFiles::kFleetName).value_or("")};
-  migrate_sites(branch.fleet(), read, branch.state);
-  return branch;
-}
 
 States states_of(const FleetFiles& files, Nodes& nodes) {
   States states;
