@@ -23,11 +23,11 @@ A [false denial by DNS](../bugs/open/1452-survey-unlists-a-sound-site.md) is lef
 The check compares a server's pace with BBR's, to within 1%. It took that pace from the second segment of a flight and the last, so one late timer at either end spoiled a try.
 It now takes the line that lies under all arrivals and nearest to them, since a stall only ever delays a segment.
 
-Both were computed for the same NFLIGHTS flights of a lab's nginx, on three cores of a machine with a load of 20 to 60.
+Both were computed for the same 341 flights of a lab's nginx, on three cores of a machine with a load of 13 to 60.
 
-| The pace is taken from | Flights outside 99 to 101% | Worst |
+| The pace is taken from | Flights outside 99 to 101% | The worst three |
 |---|---|---|
-| The second and the last segment | OLDBAD | OLDWORST |
-| The line under all | NEWBAD | NEWWORST |
+| The second and the last segment | 17 | 32%, 76%, 78% |
+| The line under all | 9 | 37%, 91%, 97% |
 
-What is left comes from a late SYN or hello, which makes the server's round trip differ from ours, or from a server that fell behind for good. Such a try only costs another.
+Five of the nine were read. Their gaps were even, so the server's round trip had probably differed from ours, by a late SYN or hello. Such a try only costs another.

@@ -40,9 +40,9 @@ TEST(StartupPace, OnlyThatOfLinuxsBbrIsNamed) {
 
 // Of a flight of 20 that BBR sends every 10 ms, and that `shift` moves on its way.
 int percent_of(const std::function<Duration(int, Duration)>& shift) {
-  std::vector<Duration> arrivals;
+  std::vector<Duration> arrivals(20);
   for (int place = 0; place < 20; ++place) {
-    arrivals.push_back(shift(place, std::max<Duration>(place * 10ms - 5ms, 0s)));
+    arrivals[place] = shift(place, std::max<Duration>(place * 10ms - 5ms, 0s));
   }
   return StartupPace{10, 286ms, paced_gap(arrivals).value(), 1}.percent();
 }

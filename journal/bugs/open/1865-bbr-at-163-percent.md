@@ -32,7 +32,7 @@ So the check probably miscounts a flight of an odd shape. A sound one measures 9
 
 ## A third attempt
 
-It did not show in 180 checks in 60 fresh labs under a capture, nor in NCHECKS more without one, on an overloaded machine. So its cause is still not known. Three things changed all the same.
+It did not show in 180 checks in 60 fresh labs under a capture, nor in 166 more without one, on an overloaded machine. So its cause is still not known. Three things changed all the same.
 
 - The check took the pace from just two segments, the second and the last. It now takes it from [all of them](../../decisions/second-look.md). Both shapes that give 18/11 now measure 100%, in `StartupPace.IsMeasuredThoughSegmentsAreLateOrComeTogether`.
 - A survey unlists a site only if a second look, minutes later, refuses it too.

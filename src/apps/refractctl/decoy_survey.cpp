@@ -355,6 +355,10 @@ void note_findings(Change& change, const Job& job) {
   if (record.consent.posts) {
     change.state.refusals.take_back(No::kConsent, job.host);
   }
+  // One that was removed is the surveys' again once it has been named, even if it is put off.
+  if (job.found && !job.table) {
+    change.state.refusals.take_back(No::kListing, job.host);
+  }
   put_record(change.files, job.host, record);
 }
 
