@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 from contextlib import ExitStack, contextmanager
-from itertools import takewhile
+from itertools import pairwise, takewhile
 
 import pytest
 
@@ -267,11 +267,11 @@ def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream
             run(["sh", "-ec", "ip link add lan type veth peer wan; ip link set lan up; "
                               f"ip link set wan netns /proc/{os.getpid()}/fd/{user.fileno()}; "
                               "ip address add fe80::53/64 dev lan nodad; "
-                              f"ip address add {router}/24 dev lan; "
-                              "ip route add local 203.0.113.128/25 dev lo"])
-            stack.enter_context(socket.create_server(("", 8000)))
-            serve("started", *dnsmasq, "--local=/example/", *(
-                f"--host-record=bank.example,203.0.113.{last}" for last in range(130, 170)))
+                              f"ip address add {router}/24 dev lan"])
+            stack.enter_context(socket.create_server((router, 8000)))
+            aliases = ["bank.example", *(".".join([each * 60] * 3) + ".example" for each in "abc")]
+            serve("started", *dnsmasq, "--local=/example/", f"--host-record={aliases[-1]},{router}",
+                  *(f"--cname={alias},{name}" for alias, name in pairwise(aliases)))
         run(["sh", "-ec", "ip link set wan up; ip address add 203.0.113.2/24 dev wan; "
                           "ip address add fe80::2/64 dev wan nodad"])
         serve("started", *dnsmasq, "--strict-order",
