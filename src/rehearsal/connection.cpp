@@ -70,15 +70,22 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
     arrived_down(drain(world_.client(), id_));
   }
 
+  // While a relay is in doubt a stream is dialled through two tunnels, and its bytes go by one.
   void serve_origin(const std::shared_ptr<tunnel::Tunnel>& tunnel, const tunnel::Event& event) {
+    const std::pair dial(tunnel, event.stream);
     if (event.kind == tunnel::Event::Kind::kOpened) {
-      tunnel_ = tunnel;
-      far_id_ = event.stream;
-      world_.agenda.at(world_.now() + kOriginRoundTrip, [weak = weak_from_this()] {
-        if (const auto self = weak.lock()) {
-          self->tunnel_->confirm(self->far_id_);
+      dials_.push_back(dial);
+      world_.agenda.at(world_.now() + kOriginRoundTrip, [weak = weak_from_this(), dial] {
+        if (const auto self = weak.lock(); self && std::ranges::count(self->dials_, dial) > 0) {
+          dial.first->confirm(dial.second);
         }
       });
+    } else if (tunnel->ending(event.stream)) {
+      std::erase(dials_, dial);
+    }
+    if (event.kind == tunnel::Event::Kind::kOpened ? !tunnel_
+                                                   : !tunnel->peek(event.stream).empty()) {
+      std::tie(tunnel_, far_id_) = dial;
     }
     arrived_up(drain(*tunnel, event.stream));
   }
@@ -121,6 +128,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
 
   World& world_;
   client::StreamId id_;
+  std::vector<std::pair<std::shared_ptr<tunnel::Tunnel>, tunnel::StreamId>> dials_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   tunnel::StreamId far_id_ = 0;
   size_t unsent_up_ = 0;
