@@ -27,4 +27,8 @@ Five small rules differ, though none of those runs showed it:
 - A small seat's pause ends while the seat is large, and no longer for good at the news of it. That news leaves the pause for broken flows alone.
 - A doubt resets only the planner's pace, and not the time of the last flow that others read.
 
-**`level` is deleted.** It [lost](scheduler.md) on both wait and data. It is last in 5b999a08. `--scheduler` is still accepted, and has no effect.
+**A session's state.** `Session` had 45 public fields, written from six files. Its pacing is now the `TunnelPlanner`'s, its times are private and move only by events, and `SessionState` holds two variants:
+whether the relay lives, and whether the tunnel takes streams. One variant for both was the first idea, but a draining tunnel can be doubted and cleared, and must still drain afterwards.
+The same outputs were again the same. A tunnel now counts as lost from when it was given up and not from the next review, and a late word no longer clears the doubt of one that is gone.
+
+**`level` is deleted.** It [lost](scheduler.md) on both wait and data. It is last in 0760457b, and the same in 5b999a08. `--scheduler` is still accepted, and has no effect.

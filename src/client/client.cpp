@@ -34,12 +34,12 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
       most_streams_(options.most_streams),
       decoys_(random),
       flows_({host, random, *this}),
-      errands_(std::move(bundle), host, decoys_, flows_),
+      requests_(std::move(bundle), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, shortage_, rates_, random}, options.scheduler,
                now) {
-  errands_.bundle_part().restore(options.bundle_part);
+  requests_.bundle_part().restore(options.bundle_part);
   if (options.former) {
-    decoys_.restore(options.learned, *options.former, errands_.bundle());
+    decoys_.restore(options.learned, *options.former, requests_.bundle());
   } else {
     decoys_.restore(options.learned);
   }
@@ -62,17 +62,18 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   if (flow->session()) {
     flow->session()->confirm_greeting();
   }
-  if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
+  if (const std::shared_ptr<Session> session = flow->session();
+      session && !session->state.is_lost()) {
     if (session->last_heard() > heard) {
       flow->decoy().last_heard = relay_last_heard_ = now;
       sessions_.handle_word(*flow, now);
     }
     streams_.collect_events(*session, now);
     while (const auto message = session->tunnel->poll_message()) {
-      errands_.handle_message(*session, *message, now);
+      requests_.handle_message(*session, *message, now);
     }
     if (session->tunnel->broken()) {
-      sessions_.lose(*session);
+      sessions_.lose(*session, now);
     }
     if (streams_.any_waiting()) {
       streams_.place_waiting(sessions_.current(), now);
@@ -190,7 +191,7 @@ void Client::plan(Instant now) {
     streams_.fail_all(tunnel::Ending::kOverLimit);
     for (const auto& session : sessions_.all()) {
       if (!session->tunnel->settled()) {
-        sessions_.lose(*session);
+        sessions_.lose(*session, now);
       }
     }
     // Only a farewell can start a visit now.
@@ -211,7 +212,7 @@ void Client::plan(Instant now) {
     set_reach(Status::kNoDecoy);
     streams_.fail_all(tunnel::Ending::kTunnelLost);
     for (const auto& session : sessions_.all()) {
-      sessions_.lose(*session);
+      sessions_.lose(*session, now);
     }
     planner_.stop();
     return;
@@ -236,13 +237,13 @@ void Client::plan(Instant now) {
     }
   }
   if (session) {
-    errands_.bundle_part().add(session->tunnel->partial_message(tunnel::MessageType::kBundleRest));
+    requests_.bundle_part().add(session->tunnel->partial_message(tunnel::MessageType::kBundleRest));
   }
   if (session && flows_.relay_speaks(now)) {
-    errands_.ask(*session, now);
+    requests_.ask(*session, now);
     // Where room is scarce, even the request would cost whole visits.
     if (shortage_.degree() == Shortage::Degree::kNone && !planner_.saves_data(*session)) {
-      errands_.stock_up(*session, now);
+      requests_.stock_up(*session, now);
     }
   }
   rates_.review(flows_, decoys_.decoys(), now);
@@ -265,7 +266,7 @@ void Client::plan(Instant now) {
 // kLongestDesertion after its last flow. So that is left, unless the relay is soon told.
 void Client::take_leave(Instant now) {
   for (const auto& session : sessions_.all()) {
-    if (session->tunnel->owes_farewell() && now - session->last_unsettled < kLongestStall) {
+    if (session->tunnel->owes_farewell() && now - session->times().last_in_use < kLongestStall) {
       planner_.take_leave(session, now);
       planner_.replan_by(now + 50ms);
     }
@@ -273,10 +274,11 @@ void Client::take_leave(Instant now) {
   for (const SocketId socket : flows_.sockets()) {
     const Flow& open = *flows_.find(socket);
     const std::shared_ptr<Session> session = open.session();
-    if (!session || !session->tunnel->owes_farewell() || open.started() > session->last_unsettled) {
+    if (!session || !session->tunnel->owes_farewell() ||
+        open.started() > session->times().last_in_use) {
       continue;
     }
-    if (now - session->last_unsettled >= kLongestFarewell) {
+    if (now - session->times().last_in_use >= kLongestFarewell) {
       with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
     }
   }
@@ -292,9 +294,9 @@ void Client::review_shortage(Instant now) {
       session && planner_.saves_data(*session) && session->tunnel->streams_aside() == 0;
   shortage_.review(is_held || has_small_seat() ? nullptr : session.get(), decoys_.decoys(), now);
   // In this tunnel a newer bundle would wait behind profiles. In a new one it comes first.
-  if (shortage_.is_hopeless() && session && session->errands_answered &&
-      session->tunnel->settled() && now - session->greeted > Shortage::kRecheck) {
-    session->draining = true;
+  if (shortage_.is_hopeless() && session && session->requests.answered &&
+      session->tunnel->settled() && now - session->times().greeted > Shortage::kRecheck) {
+    session->state.drain();
   }
   set_reach(reach_);
   streams_.hold_starved(shortage_, now);
@@ -396,7 +398,7 @@ void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
       host_.avoids_bursts();
     }
   }
-  const auto reach = status_of(decoys_.assessment(), met_station_, errands_.bundle(),
+  const auto reach = status_of(decoys_.assessment(), met_station_, requests_.bundle(),
                                flows_.station().roots, host_.wall_time());
   if (reach && !decoys_.decoys().empty()) {
     set_reach(*reach);
@@ -408,7 +410,7 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
   record(flow, {Progress::kTakenOver}, now);
   flow.decoy().addresses().met_station(flow.tried().endpoint);
   decoys_.met_station(flow.tried().endpoint.address);
-  errands_.expect_tickets(std::move(reader));
+  requests_.expect_tickets(std::move(reader));
   planner_.replan_by(now);
 }
 
@@ -420,14 +422,14 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
   FlowOutcome outcome{progress};
   const bool had_chance = reached_decoy(progress) && session && decoy.has_worked();
   const bool blames_station = had_chance && decoys_.is_dependable(decoy);
-  outcome.lost_race = had_chance && flow.started() < session->doubted;
+  outcome.lost_race = had_chance && flow.started() < session->state.doubted_since();
   if (blames_station) {
     // While the relay may be dead, its flows say nothing of the station's load.
-    outcome.refused = session->doubted == kNever;
+    outcome.refused = !session->state.is_doubted();
     sessions_.handle_refusal(flow, now);
   }
   // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
-  if (!blames_station || session->doubted == kNever) {
+  if (!blames_station || !session->state.is_doubted()) {
     outcome.verdict = reached_decoy(progress) ? decoy.addresses().met_no_station(flow.tried())
                                               : decoy.addresses().broke_down(flow.tried());
   }
@@ -450,7 +452,7 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {
-  session->places = most_streams_;
+  session->requests.places = most_streams_;
   session->tunnel->set_stream_limit(std::min(most_streams_, Session::kLimits.streams));
   sessions_.handle_greeting(flow, std::move(session), now);
   planner_.seek_by(now + kSeekAgain);

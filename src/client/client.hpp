@@ -3,7 +3,7 @@
 #include "client/health/status.hpp"
 #include "client/planning/planner.hpp"
 #include "client/proxy/datagram_check.hpp"
-#include "client/tunnels/errands.hpp"
+#include "client/tunnels/control_requests.hpp"
 
 namespace refract::client {
 
@@ -34,7 +34,7 @@ class Client : private Flow::Listener {
   // Which decoys work from this network, if that has changed. It is worth storing.
   std::optional<Bytes> poll_learned() { return decoys_.poll_learned(); }
   // As much as has come of a newer bundle, if that has changed. It is worth storing too.
-  std::optional<Bytes> poll_bundle_part() { return errands_.bundle_part().poll_stored(); }
+  std::optional<Bytes> poll_bundle_part() { return requests_.bundle_part().poll_stored(); }
   // Null if it is bad or for none of the decoys in use.
   // Clients in one process can share the `parsed` form.
   const Decoy* use_profile(ByteView stored, std::shared_ptr<const cover::Profile> parsed = {}) {
@@ -128,7 +128,7 @@ class Client : private Flow::Listener {
                      [this](const Session& session) { planner_.handle_doubt(session); }};
   Shortage shortage_;
   DecoyRates rates_;
-  Errands errands_;
+  ControlRequests requests_;
   Planner planner_;
   // The state, but for any shortage.
   Status reach_ = Status::kConnecting;

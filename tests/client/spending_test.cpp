@@ -6,7 +6,7 @@
 namespace refract::client {
 namespace {
 
-TEST(Client, SoonStopsPayingForItsOwnErrandsWhenNoProgramUsesIt) {
+TEST(Client, SoonStopsPayingForItsOwnRequestsWhenNoProgramUsesIt) {
   World world({site({.upload = 100'000, .download = 300})});
   world.run(5s);
   const StreamId id = world.client().open({"blocked.example", 443}, world.now());

@@ -68,7 +68,7 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
   last_started_ = now;
   decoy->bans.note_start(now);
   if (session) {
-    session->last_started = now;
+    session->note_flow(now);
   }
   if (!decoy->is_counted_on()) {
     const auto [sender, time] = burden_of(*decoy, link);
@@ -86,8 +86,8 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
 crypto::Tag Flows::tag_for(const IpAddress& address, Session* session, crypto::Home home,
                            Instant now) {
   const bool scouts = session != nullptr && !session->flooded &&
-                      now - std::max(session->last_heard(), session->last_started) > kUnheard;
-  if (session != nullptr && !session->tokens.empty() && session->doubted == kNever && !scouts) {
+                      now - std::max(session->last_heard(), session->times().last_flow) > kUnheard;
+  if (session != nullptr && !session->tokens.empty() && !session->state.is_doubted() && !scouts) {
     const crypto::Tag tag = make_tag(session->tokens.back(), address);
     session->tokens.pop_back();
     return tag;

@@ -1,6 +1,7 @@
 #include "client/planning/tunnel_planner.hpp"
 
 #include "wire/absence.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::client {
 namespace {
@@ -65,6 +66,12 @@ bool is_dear_to_listen_by(const Decoy& decoy) {
   return decoy.deck().mean_wire_bytes() > kLightVisit || brief > 0.5F;
 }
 
+// A short answer has room for a byte of a few dozen held streams, so many need more visits.
+Duration longest_saving(const tunnel::Tunnel& tunnel) {
+  constexpr int64_t kFew = 64;
+  return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel.streams_aside());
+}
+
 bool are_all_held(const Session& session) {
   return !session.streams.empty() && session.tunnel->streams_aside() == session.streams.size();
 }
@@ -73,12 +80,11 @@ bool are_all_held(const Session& session) {
 
 Instant TunnelPlanner::serve(Instant now) {
   Session& session = *session_;
+  invariant(!session.state.is_lost(), "a tunnel that was given up gets only farewells");
   session.tunnel->expire(now);
   const bool owes = session.tunnel->owes_frames() || session.tunnel->owes_answer();
   owing_ = owes ? std::min(owing_, now) : kNever;
-  if (!session.tunnel->settled()) {
-    session.last_unsettled = now;
-  }
+  session.note_use(now);
   const Wants wanted = wants(now);
   saves_data_ &= wanted.contact;
   session.calls.observe(*session.tunnel, now);
@@ -93,7 +99,7 @@ Instant TunnelPlanner::serve(Instant now) {
     return std::min(next, earliest);
   }
   const auto most_busy = dispatcher_.settings().most_busy;
-  if (most_busy && session.doubted == kNever && now - last_started_ < kLongestSilence &&
+  if (most_busy && !session.state.is_doubted() && now - last_started_ < kLongestSilence &&
       parts_.flows.load(now).most() > *most_busy) {
     return next;
   }
@@ -120,23 +126,23 @@ TunnelPlanner::Wants TunnelPlanner::wants(Instant now) const {
             .contact = serves};
   }
   // Where room is scarce, profiles that nobody waits for could cost hundreds of megabytes.
-  const bool in_use = now - session.last_unsettled < kLongestStall;
+  const bool in_use = now - session.times().last_in_use < kLongestStall;
   return {.room = awaited || (in_use && !session.demand.quiet(tunnel, now)),
           .contact = awaited || !tunnel.settled() ||
-                     (session.doubted != kNever && !parts_.sessions.current()),
-          .answer = is_current() && in_use && !session.errands_answered};
+                     (session.state.is_doubted() && !parts_.sessions.current()),
+          .answer = is_current() && in_use && !session.requests.answered};
 }
 
 // The least time from one of the tunnel's flows to the next.
 Duration TunnelPlanner::pause(Instant now) const {
   const Session& session = *session_;
   const Duration back_off = parts_.decoys.assessment().pause(now);
-  if (session.doubted == kNever) {
+  if (!session.state.is_doubted()) {
     return std::max({last_may_break_ ? kBrokenStagger : 0s,
                      last_bytes_ ? session.seat.pause_after(*last_bytes_) : 0s, back_off});
   }
   const Duration interval =
-      kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
+      kProbeInterval + std::max(now - session.state.doubted_since() - kRelayGone - 1s, 0ns) / 8;
   if (session.streams.empty()) {
     return std::max(interval, back_off);
   }
@@ -153,7 +159,7 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
   Turn turn{now, wants, parts_.flows.supply_of(*session_, now)};
   const bool is_desperate = turn.supply.steady <= 0ms && now - last_started_ > 1s;
   turn.decoys = parts_.flows.playable(parts_.decoys.decoys(), is_desperate, now);
-  if (session_->doubted != kNever) {
+  if (session_->state.is_doubted()) {
     return probe(turn);
   }
   if (keeps_to_known(now) && std::ranges::any_of(turn.decoys, is_known)) {
@@ -199,7 +205,7 @@ std::optional<Pick> TunnelPlanner::probe(const Turn& turn) {
   if (!last_went_to_known_ || keeps_to_known(now)) {
     std::ranges::copy_if(due, std::back_inserter(known), is_known);
   }
-  if (now - session_->doubted > kLongDoubt || session_->is_in_outage(now)) {
+  if (now - session_->state.doubted_since() > kLongDoubt || session_->is_in_outage(now)) {
     Decoys decoys = playable_if_rested(known, now);
     // Another tunnel may have all the flows that those allow. This one is next, if it waits.
     const bool waits =
@@ -268,9 +274,9 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     const Payment payment = turn.can_wait ? Payment::kIdleOnCredit : Payment::kFree;
     return dispatcher_.choose({goal::Open{}, turn.decoys, payment}, now);
   }
-  if (now - kStuck > session.mute_since && now - tried_while_stuck_ > kTurnInterval) {
+  if (now - kStuck > session.times().stuck_since && now - tried_while_stuck_ > kTurnInterval) {
     tried_while_stuck_ = now;
-    return choose(goal::Try{}, now - kLongStuck > session.mute_since
+    return choose(goal::Try{}, now - kLongStuck > session.times().stuck_since
                                    ? playable_if_rested(parts_.decoys.decoys(), now)
                                    : turn.decoys);
   }
@@ -325,7 +331,7 @@ std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
   // A rate-limited client keeps listening, to learn when the limit lifts.
   const bool dozes = !wants.room && are_all_held(session) && !session.seat.is_small();
   const bool is_early = now < next_listener_ || (dozes && silence < kLongestDeafness);
-  if (is_idle && is_early && (silence < session.longest_saving() || supply.steady > 0ms)) {
+  if (is_idle && is_early && (silence < longest_saving(*session.tunnel) || supply.steady > 0ms)) {
     saves_data_ |= silence > 2 * kLongestSilence;
     return std::nullopt;
   }
@@ -357,7 +363,7 @@ void TunnelPlanner::try_decoy(const std::shared_ptr<Decoy>& decoy, Instant now) 
 
 // Flows under way may have room for the farewell, so they get a moment first.
 void TunnelPlanner::take_leave(Instant now) {
-  const Instant due = std::max(session_->last_unsettled + kFarewellPause,
+  const Instant due = std::max(session_->times().last_in_use + kFarewellPause,
                                last_started_ + kLongestDebt * farewells_);
   if (session_->tunnel->owes_farewell() && farewells_ < kMostFarewells && now >= due &&
       say_farewell({goal::Open{}, fit_for_farewell(now)}, now)) {
@@ -371,7 +377,7 @@ Instant TunnelPlanner::remind(Instant station_heard, Instant now) {
   if (station_heard < now - 3 * kLongestReminderPause) {
     return kNever;
   }
-  const Instant lost_at = session_->lost_at;
+  const Instant lost_at = session_->state.lost_at();
   const auto put_off = [&] {
     const Duration most = std::min(now - lost_at + kFirstReminder, kLongestReminderPause);
     next_reminder_ = now + most - Duration(parts_.random.below(most.count() / 2));
@@ -419,7 +425,7 @@ Decoys TunnelPlanner::fit_for_farewell(Instant now) const {
 // bring a better decoy.
 uint64_t TunnelPlanner::requests_in_shortage(Instant now) const {
   const tunnel::Tunnel& tunnel = *session_->tunnel;
-  if (!session_->errands_answered && parts_.shortage.is_bundle_in_demand(now)) {
+  if (!session_->requests.answered && parts_.shortage.is_bundle_in_demand(now)) {
     return tunnel.awaited(tunnel::kControlStream);
   }
   if (!parts_.shortage.is_in_demand(now)) {
@@ -470,7 +476,7 @@ Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
                                       price_upward(parts_.decoys.decoys(), dispatcher_.prices()));
   }
   session.seat.price(demand);
-  if (now < session.hurries_until) {
+  if (now < session.times().hurries_until) {
     demand.most_thrift = kRecoveryThrift;
   }
   return demand;

@@ -36,12 +36,12 @@ class Sessions {
   // Any decoy has answered any flow itself.
   void handle_plain_flow(const Flow& flow) { sitting_.note_plain_flow(flow.session().get()); }
 
-  void lose(Session& session);
+  void lose(Session& session, Instant now);
   void review(Instant now);
 
  private:
   void drop_lost(Instant now);
-  void doubt(Session& session, Instant now);
+  void doubt(Session& session, SessionState::Sign sign, Instant now);
 
   Streams& streams_;
   WorkingSet& decoys_;

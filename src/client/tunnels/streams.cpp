@@ -35,9 +35,7 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   stream.dials.push_back({session, within});
   stream.dialled = now;
   stream.patient = true;
-  if (session->streams.empty()) {
-    session->in_use_since = now;
-  }
+  session->note_stream(now);
   session->streams[within] = id;
   if (stream.destination.is_association()) {
     session->calls.expect_answer(now);
@@ -384,10 +382,10 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
     }
   } else if (const auto refusal = session.tunnel->ending(event.stream)) {
     if (refusal == tunnel::Ending::kTunnelLost) {
-      session.draining = true;
+      session.state.drain();
     } else if (refusal == tunnel::Ending::kNoPort && moved_at_ < now - kMoveAgain) {
       moved_at_ = now;
-      session.avoided_until = now + kLongestMove;
+      session.state.avoid(now + kLongestMove);
     } else if (refusal != tunnel::Ending::kNoPort || session.takes_streams()) {
       stop_waiting(id);
       stream.refusal = refusal;

@@ -12,8 +12,8 @@ constexpr size_t kMostAssociations = 64;
 constexpr Duration kLookAtVerdict = 20ms;
 // A server gives up a reader that has not taken a third of its send buffer in a minute. That buffer
 // grows with ours, up to 4 MB. So a stream that waits its turn takes a quarter of ours this often.
-constexpr Duration kSipInterval = 5s;
-constexpr size_t kLargestSip = 160 << 10;
+constexpr Duration kTrickleInterval = 5s;
+constexpr size_t kLargestTrickle = 160 << 10;
 
 Ending ending_of(Dialer::State failure, const Dialer& dialer) {
   switch (failure) {
@@ -74,7 +74,7 @@ size_t Stream::move(size_t most, Instant now) {
   most = std::min(most, kLongestTurn);
   const size_t uploaded = upload(most);
   const size_t downloaded = download(most, now);
-  sip(now);
+  trickle(now);
   if (uploaded == most) {
     session_.poke(*this, now);
   }
@@ -84,7 +84,7 @@ size_t Stream::move(size_t most, Instant now) {
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
     close(*ending);
   }
-  wake_at(std::min(end_.next_look(), next_sip_));
+  wake_at(std::min(end_.next_look(), next_trickle_));
   // The stream waits for the way out, as TCP does. What it hears only helps to judge new ones.
   if (const auto heard = way_out_->take_doubt() ? socket_->ask_for_life(now) : std::nullopt) {
     way_out_->note_life(family_, *heard);
@@ -197,21 +197,21 @@ size_t Stream::download(size_t most, Instant now) {
   return count;
 }
 
-void Stream::sip(Instant now) {
+void Stream::trickle(Instant now) {
   if (!session_.has_small_seat() || !socket_->readable() || socket_->has_finished() ||
       tunnel_.writable(id_) > 0) {
-    next_sip_ = kNever;
+    next_trickle_ = kNever;
     return;
   }
-  if (now >= next_sip_) {
-    next_sip_ = kNever;
-    if (const size_t size = std::min(socket_->backlog() / 4, kLargestSip);
+  if (now >= next_trickle_) {
+    next_trickle_ = kNever;
+    if (const size_t size = std::min(socket_->backlog() / 4, kLargestTrickle);
         size > 0 && !tunnel_.is_sealed(id_) && session_.may_overdraw(size)) {
       context_.stats.useful_bytes +=
           tunnel_.write(id_, size, [&](auto rooms) { return socket_->scatter(rooms); });
     }
   }
-  next_sip_ = std::min(next_sip_, now + kSipInterval);
+  next_trickle_ = std::min(next_trickle_, now + kTrickleInterval);
 }
 
 void Stream::close(Ending ending) {

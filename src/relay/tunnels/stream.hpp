@@ -43,7 +43,7 @@ class Stream final : private Socket::Listener, private Timed {
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
   // Reads beyond what a small seat may hold, so that the destination does not lose patience.
-  void sip(Instant now);
+  void trickle(Instant now);
   void close(tunnel::Ending ending);
 
   Context& context_;
@@ -58,7 +58,7 @@ class Stream final : private Socket::Listener, private Timed {
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<DatagramPump> pump_;
   tunnel::StreamEnd end_;
-  Instant next_sip_ = kNever;
+  Instant next_trickle_ = kNever;
   // A count that moves with what its destination takes, as of has_stalled(). Empty until then.
   std::optional<uint64_t> delivered_;
   Way family_ = Way::kIpv4;

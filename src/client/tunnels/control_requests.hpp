@@ -8,10 +8,10 @@ namespace refract::client {
 
 // What the client fetches from relays for itself: tokens, tickets, its part of the catalogue,
 // shares and newer bundles.
-class Errands {
+class ControlRequests {
  public:
   // Gives the bundle to `decoys` and `flows`. Throws Error if it is of no use.
-  Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows);
+  ControlRequests(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows);
 
   [[nodiscard]] const config::Bundle& bundle() const { return bundle_; }
   BundlePart& bundle_part() { return bundle_part_; }

@@ -1,4 +1,4 @@
-#include "client/tunnels/errands.hpp"
+#include "client/tunnels/control_requests.hpp"
 
 #include "client/decoys/refresh.hpp"
 #include "wire/error.hpp"
@@ -14,14 +14,15 @@ constexpr size_t kMostTokens = 256;
 constexpr size_t kMostSilencedReaders = 128;
 constexpr size_t kMostShareIds = 64;
 // No more than a few flows' tickets.
-constexpr uint64_t kCalmErrands = 4000;
+constexpr uint64_t kCalmRequests = 4000;
 
 // Where visits bring little, fetching a share would otherwise wear out the one before.
 bool affords_share(const Session& session, Instant now) {
   constexpr uint64_t kBytesPerShareByte = 20;
   constexpr uint64_t kFreeBytesPerSecond = 16;
-  return session.share_bytes <= session.tunnel->counters().user_bytes / kBytesPerShareByte +
-                                    (now - session.greeted) / 1s * kFreeBytesPerSecond;
+  return session.requests.share_bytes <=
+         session.tunnel->counters().user_bytes / kBytesPerShareByte +
+             (now - session.times().greeted) / 1s * kFreeBytesPerSecond;
 }
 
 Bytes shares_held(Decoy& decoy) {
@@ -37,13 +38,15 @@ Bytes shares_held(Decoy& decoy) {
 
 }  // namespace
 
-Errands::Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows)
+ControlRequests::ControlRequests(config::Bundle bundle, Host& host, WorkingSet& decoys,
+                                 Flows& flows)
     : host_(host), decoys_(decoys), flows_(flows) {
   adopt(std::move(bundle));
 }
 
 // A resumed session shows no chain, so the last may have been seen under an earlier bundle.
-std::optional<bool> Errands::is_proved(const std::string& decoy, const tls::TrustStore& roots) {
+std::optional<bool> ControlRequests::is_proved(const std::string& decoy,
+                                               const tls::TrustStore& roots) {
   if (const auto verdict = station_->roots.agrees_with(roots, decoy, host_.wall_time())) {
     witnesses_[decoy] = station_;
     return verdict;
@@ -56,7 +59,7 @@ std::optional<bool> Errands::is_proved(const std::string& decoy, const tls::Trus
 
 // A user who took such roots could reach no relay, and so no bundle that puts them right. A decoy
 // that leads to no relay is no help, and counts only if nothing is known of one that does.
-bool Errands::locks_out(const tls::TrustStore& roots, const config::Bundle& bundle) {
+bool ControlRequests::locks_out(const tls::TrustStore& roots, const config::Bundle& bundle) {
   std::set<std::optional<bool>> verdicts;
   for (const std::string& name : decoys_.ways_under(bundle)) {
     verdicts.insert(is_proved(name, roots));
@@ -70,7 +73,7 @@ bool Errands::locks_out(const tls::TrustStore& roots, const config::Bundle& bund
 }
 
 // Changes nothing if it throws.
-void Errands::adopt(config::Bundle bundle) {
+void ControlRequests::adopt(config::Bundle bundle) {
   auto station = std::make_shared<const Station>(Station{
       bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
       tls::TrustStore(bundle.roots.empty() ? host_.system_roots() : bundle.roots)});
@@ -83,24 +86,24 @@ void Errands::adopt(config::Bundle bundle) {
   bundle_ = std::move(bundle);
 }
 
-void Errands::expect_tickets(SilencedReader reader) {
+void ControlRequests::expect_tickets(SilencedReader reader) {
   if (silenced_.size() == kMostSilencedReaders) {
     silenced_.pop_front();
   }
   silenced_.push_back(std::move(reader));
 }
 
-void Errands::ask(Session& session, Instant now) {
+void ControlRequests::ask(Session& session, Instant now) {
   tunnel::Tunnel& tunnel = *session.tunnel;
-  const bool refreshes = now >= session.next_refresh;
+  const bool refreshes = now >= session.requests.next_refresh;
   if (refreshes) {
-    session.next_refresh = now + kRefreshInterval;
-    tunnel.send_message(MessageType::kPlaces, Writer().u32(session.places).view());
+    session.requests.next_refresh = now + kRefreshInterval;
+    tunnel.send_message(MessageType::kPlaces, Writer().u32(session.requests.places).view());
     tunnel.send_message(MessageType::kWantBundle,
                         Writer().u64(bundle_.serial).bytes(bundle_part_.mark().encode()).view());
   }
   // Relays answer in order, and always give tokens. So those show that no bundle is still to come.
-  if (session.tokens.size() < kFewTokens && !std::exchange(session.tokens_asked, true)) {
+  if (session.tokens.size() < kFewTokens && !std::exchange(session.requests.tokens_asked, true)) {
     tunnel.send_message(MessageType::kWantTokens, {});
   }
   if (refreshes) {
@@ -111,10 +114,10 @@ void Errands::ask(Session& session, Instant now) {
     }
     tunnel.send_message(MessageType::kWantCatalogue,
                         Writer().u64(place).u64(catalogue_digest_).view());
-    session.profiles_asked.clear();
+    session.requests.profiles_asked.clear();
   }
   for (const auto& decoy : decoys_.settled()) {
-    if (session.profiles_asked.insert(decoy).second) {
+    if (session.requests.profiles_asked.insert(decoy).second) {
       tunnel.send_message(MessageType::kCheckShares, shares_held(*decoy));
     }
   }
@@ -123,33 +126,34 @@ void Errands::ask(Session& session, Instant now) {
   }
 }
 
-void Errands::stock_up(Session& session, Instant now) {
+void ControlRequests::stock_up(Session& session, Instant now) {
   if (session.tunnel->counters().user_bytes > 0 && !session.seat.is_small() &&
-      session.tunnel->awaited(tunnel::kControlStream) < kCalmErrands) {
+      session.tunnel->awaited(tunnel::kControlStream) < kCalmRequests) {
     decoys_.want_spares(now);
   }
   if (!affords_share(session, now)) {
     return;
   }
   for (const auto& decoy : decoys_.decoys()) {
-    if (session.profiles_asked.contains(decoy) && decoy->hand().poll_worn()) {
+    if (session.requests.profiles_asked.contains(decoy) && decoy->hand().poll_worn()) {
       session.tunnel->send_message(MessageType::kWantShare, as_bytes(decoy->name()));
     }
   }
 }
 
-void Errands::handle_message(Session& session, const tunnel::Message& message, Instant now) {
+void ControlRequests::handle_message(Session& session, const tunnel::Message& message,
+                                     Instant now) {
   Reader in(message.body);
   switch (message.type) {
     case MessageType::kTokens:
       while (in.remaining() >= sizeof(crypto::Token) && session.tokens.size() < kMostTokens) {
         session.tokens.push_back({in.array<16>(), in.array<32>()});
       }
-      session.tokens_asked = message.body.empty();
-      session.errands_answered = true;
+      session.requests.tokens_asked = message.body.empty();
+      session.requests.answered = true;
       break;
     case MessageType::kPlaces:
-      session.tunnel->set_stream_limit(std::min<size_t>(session.places, in.u32()));
+      session.tunnel->set_stream_limit(std::min<size_t>(session.requests.places, in.u32()));
       break;
     case MessageType::kProfile:
       if (const Decoy* decoy = decoys_.use_profile(message.body)) {
@@ -157,12 +161,12 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       }
       break;
     case MessageType::kShare:
-      session.share_bytes += message.body.size();
+      session.requests.share_bytes += message.body.size();
       take_share(in, now);
       break;
     case MessageType::kBundle:
       if (refresh_bundle(as_text(message.body))) {
-        session.next_refresh = {};
+        session.requests.next_refresh = {};
       }
       break;
     case MessageType::kBundleRest:
@@ -184,14 +188,14 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       session.seat.hear(tunnel::Seat::parse(message.body), now);
       break;
     case MessageType::kGoAway:
-      session.draining = true;
+      session.state.drain();
       break;
     default:
       break;
   }
 }
 
-void Errands::take_share(Reader& in, Instant now) {
+void ControlRequests::take_share(Reader& in, Instant now) {
   const auto kind = static_cast<cover::ShareKind>(in.u8());
   const ByteView stored = in.rest();
   // A batch's share is never stored, so no later run plays its recordings again.
@@ -202,7 +206,7 @@ void Errands::take_share(Reader& in, Instant now) {
 }
 
 // If the whole is of no use, the fault may be in its start, so all is asked for again.
-void Errands::complete_bundle(Session& session, ByteView rest) {
+void ControlRequests::complete_bundle(Session& session, ByteView rest) {
   Reader in(rest);
   const auto from = tunnel::BundleMark::read(in);
   if (!in.ok()) {
@@ -214,11 +218,11 @@ void Errands::complete_bundle(Session& session, ByteView rest) {
   }
   if ((bundle_part_.add(from, in.rest()) && refresh_bundle(as_text(bundle_part_.take()))) ||
       !is_whole) {
-    session.next_refresh = {};
+    session.requests.next_refresh = {};
   }
 }
 
-bool Errands::refresh_bundle(std::string_view text) {
+bool ControlRequests::refresh_bundle(std::string_view text) {
   try {
     config::Bundle offered = config::open_bundle(text);
     config::check_successor(bundle_, offered);
