@@ -24,14 +24,15 @@ Ip parse_ip(const std::string& text) {
   return mapped_ipv4(ByteView(ip).first(4));
 }
 
-LinkSpec parse_link(const nlohmann::json& json) {
+LinkSpec parse_link(const nlohmann::json& json, uint64_t seed) {
   return {.delay = milliseconds(json, "delay_ms"),
           .jitter = milliseconds(json, "jitter_ms"),
           .loss = json.value("loss", 0.0),
           .reordering = json.value("reordering", 0.0),
           .hold = milliseconds(json, "hold_ms"),
           .bits_per_second = json.value("mbit_s", 0.0) * 1e6,
-          .buffer = milliseconds(json, "buffer_ms")};
+          .buffer = milliseconds(json, "buffer_ms"),
+          .others = {milliseconds(json, "queue_ms"), seed}};
 }
 
 }  // namespace
@@ -46,7 +47,7 @@ Config parse_config(const nlohmann::json& json,
                     const std::function<int(const std::string&)>& port_index) {
   Config config{.seed = json.at("seed")};
   for (const auto& [name, link] : json.at("links").items()) {
-    config.links[name] = parse_link(link);
+    config.links[name] = parse_link(link, config.seed ^ std::hash<std::string>()(name));
   }
   for (const auto& route : json.at("routes")) {
     config.routes.push_back({.from = port_index(route.at("from")),

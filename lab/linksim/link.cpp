@@ -23,7 +23,7 @@ std::optional<Instant> Link::carry(Instant sent, size_t bytes, bool is_urgent) {
   }
   const Duration jitter(static_cast<int64_t>(uniform() * spec_.jitter.count()));
   Instant& last = skips ? last_urgent_arrival_ : last_arrival_;
-  last = std::max(last, sent + spec_.delay + jitter);
+  last = std::max(last, sent + spec_.others.wait_at(sent) + spec_.delay + jitter);
   const bool held = spec_.reordering > 0 && uniform() < spec_.reordering;
   return last + (held ? spec_.hold : 0ns);
 }

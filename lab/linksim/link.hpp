@@ -4,6 +4,7 @@
 #include <optional>
 #include <random>
 
+#include "linksim/cross_traffic.hpp"
 #include "wire/time.hpp"
 
 namespace refract::linksim {
@@ -16,6 +17,7 @@ struct LinkSpec {
   Duration hold{};             // for this long
   double bits_per_second = 0;  // 0 for no limit
   Duration buffer{};           // a frame that would wait longer than this for the line is dropped
+  CrossTraffic others;
 };
 
 // One direction of one link: a tail-drop queue, a line with a rate, then a delay that keeps order.

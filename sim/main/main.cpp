@@ -71,6 +71,9 @@ void describe(CLI::App& app, Options& options) {
                  "Mean milliseconds between its restarts; 0 is none");
   app.add_option("--loss", scenario.loss, "The most that a link loses")
       ->check(CLI::Range(0.0, 0.2));
+  app.add_option("--queue-ms", scenario.queue_ms,
+                 "What other people's traffic adds to a round trip to a decoy, on average")
+      ->check(CLI::Range(0, 100));
   app.add_option("--trace", scenario.trace,
                  "Print faults, and the packets of the flow with this number");
   CLI::Option* sweep =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/linksim/cross_traffic.hpp"
 #include "sim/world/dice.hpp"
 #include "sim/world/timeline.hpp"
 
@@ -13,10 +14,12 @@ struct Link {
   double loss = 0;
   Duration longest_hold{};
   Instant last_arrival;
+  linksim::CrossTraffic others;
 
   // False if the packet is lost.
   bool carry(Timeline& timeline, Dice& dice, Timeline::Action arrive) {
-    last_arrival = std::max(last_arrival, timeline.now() + delay + dice.between({}, jitter));
+    const Instant leaves = timeline.now() + others.wait_at(timeline.now());
+    last_arrival = std::max(last_arrival, leaves + delay + dice.between({}, jitter));
     const double luck = loss > 0 ? dice.unit() / loss : 3;
     if (luck < 1) {
       return false;

@@ -36,6 +36,8 @@ Network::Network(World& world) : world_(world) {
   for (unsigned decoy = 0; decoy < scenario.decoys; ++decoy) {
     const bool near = decoy >= 2 && !scenario.crowd && dice.chance(0.4);
     decoy_paths_.push_back(near ? path(100us, 500us, 300us) : path(2ms, 20ms, 300us));
+    decoy_paths_.back().up.others = {500us * scenario.queue_ms, scenario.seed << 8 | decoy};
+    decoy_paths_.back().down.others = {500us * scenario.queue_ms, ~(scenario.seed << 8 | decoy)};
   }
   if (const auto& script = scenario.script) {
     reroute_all(script->route);

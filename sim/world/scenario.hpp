@@ -194,6 +194,8 @@ struct Scenario {
   bool recovers = false;
   // The most that a client's link, a decoy's, and the backplane lose.
   double loss = 0.02;
+  // What other people's traffic adds on average to a round trip between a tap and a decoy.
+  unsigned queue_ms = 0;
   Plant plant = Plant::kNone;
   std::optional<Script> script;
   // Prints the faults, and every packet and message on the ports of the flow with this number.
