@@ -9,7 +9,7 @@
 namespace refract::tcp::test {
 namespace {
 
-constexpr Distance kDistance{10ms, 300us, 200us};
+const Distance kDistance{10ms, 300us, 200us};
 constexpr Duration kClientRoundTrip = 40ms;
 constexpr Duration kLinkSpacing = 120us;  // 100 Mbit/s
 

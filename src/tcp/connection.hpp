@@ -102,6 +102,9 @@ class Connection final : private Socket::Output {
   [[nodiscard]] std::optional<Seq> client_end() const;
 
   [[nodiscard]] const Distance& distance() const { return distance_; }
+  // When all that the stack sends until `sent` will have left. It holds once the connection has
+  // ended.
+  [[nodiscard]] Instant all_left_by(Instant sent) const;
   // Packets wait out the distance, and may yet ask the host for their bytes.
   [[nodiscard]] bool has_waiting_packets() const { return !waiting_.empty(); }
   // The instant of its latest event. It never goes back, whatever times it is given.

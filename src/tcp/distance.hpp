@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "crypto/random.hpp"
 #include "wire/time.hpp"
 
@@ -15,6 +17,14 @@ struct Distance {
   Duration to_gate{};
   // How much narrower the draw for the way back is, because our own delay to the gate varies too.
   Duration supplied{};
+  // What other people's traffic adds at present. All of it is played on the way back.
+  Duration queue{};
+  // The round trip that the route has shown last, if the queue is to follow that.
+  std::shared_ptr<const Duration> latest_trip;
+
+  // From a packet's passing the up tap to the soonest that its answer passes the gate.
+  [[nodiscard]] Duration round_trip() const { return delay + to_gate + queue; }
+  void set_queue_by(Duration trip) { queue = std::max(trip - delay - to_gate - jitter, 0ns); }
 
   Duration draw_jitter(crypto::Random& random) const { return up_to(jitter, random); }
   Duration draw_jitter_back(crypto::Random& random) const {

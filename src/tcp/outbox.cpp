@@ -40,8 +40,15 @@ void Connection::send(const Outgoing& outgoing) {
 
 // Each packet has its own jitter, and none overtakes another.
 void Connection::draw_due() {
-  due_ =
-      std::max(due_, waiting_.front().sent + distance_.delay + distance_.draw_jitter_back(random_));
+  if (distance_.latest_trip && !socket().ending()) {
+    distance_.set_queue_by(*distance_.latest_trip);
+  }
+  due_ = std::max(due_, waiting_.front().sent + distance_.delay + distance_.queue +
+                            distance_.draw_jitter_back(random_));
+}
+
+Instant Connection::all_left_by(Instant sent) const {
+  return std::max(due_, sent + distance_.delay + distance_.queue + 2 * distance_.jitter);
 }
 
 // A client's repeat draws a new flow label. Our lateness must not bring it into one burst with the

@@ -41,6 +41,26 @@ TEST(Link, JitterFillsItsRangeAndKeepsOrder) {
   EXPECT_TRUE(most > 10950us && most <= 11ms);
 }
 
+TEST(Link, OtherPeoplesQueueHasItsMeanAndIsTheSameForAllWhoShareIt) {
+  Link link(1);
+  Link other_thread(2);
+  const LinkSpec spec{.delay = 10ms, .others = {5ms, 7}};
+  link.set(spec);
+  other_thread.set(spec);
+  constexpr int kFrames = 20'000;
+  Duration waited{};
+  int unhindered = 0;
+  for (int i = 0; i < kFrames; ++i) {
+    const Instant sent = kStart + i * 37ms;
+    const Duration wait = link.carry(sent, 100).value() - sent - spec.delay;
+    ASSERT_EQ(other_thread.carry(sent, 100), sent + spec.delay + wait);
+    waited += wait;
+    unhindered += wait == 0ns ? 1 : 0;
+  }
+  EXPECT_NEAR(waited / 1.0ms / kFrames, 5, 0.3);
+  EXPECT_GT(unhindered, kFrames / 20);
+}
+
 TEST(Link, RateSpacesABurstAndItsBufferDropsTheTail) {
   Link link(1);
   link.set({.bits_per_second = 8e6, .buffer = 10ms});

@@ -167,7 +167,44 @@ TEST_F(DistancesTest, SynsThatMetAQueueMakeNoPath) {
   for (int i = 0; i < 100; ++i) {
     play(i % 10 == 9 ? 13ms : 10ms, 10ms);
   }
-  EXPECT_FALSE(play(13ms, 13ms));
+  EXPECT_EQ(distances.of(route, 13ms, 0us).value().delay, 10ms - FirstTrips::kColdStart);
+}
+
+TEST_F(DistancesTest, AFlowWhoseTripsAgreeMayBeOnALongerPathAndKeepsItsOwnDistance) {
+  feed(100, 10ms, 300us);
+  const tcp::Distance played = play(17ms, 17200us).value();
+  EXPECT_EQ(played.delay, 17ms);
+  EXPECT_EQ(played.queue, 0ns);
+}
+
+TEST_F(DistancesTest, AFlowThatMetAQueueStartsAtItsOwnTripAboveItsRoutesDistance) {
+  for (int i = 0; i < 100; ++i) {
+    const Duration syn = trip(10ms, 300us);
+    play(syn, trip(10ms, 300us));
+  }
+  const tcp::Distance played = play(30ms, 22ms).value();
+  EXPECT_NEAR(played.delay / 1.0us, 10'000, 200);
+  EXPECT_EQ(played.round_trip() + played.jitter, 22ms);
+}
+
+TEST_F(DistancesTest, OneShortTripMayBeACopysAndShortensNoWay) {
+  feed(100, 10ms, 300us);
+  EXPECT_GT(play(10300us, 8ms).value().delay, 9800us);
+  EXPECT_GT(play(8ms, 10300us).value().delay, 9800us);
+}
+
+TEST_F(DistancesTest, TripsThatWaitedForATimerAreNotPlayed) {
+  feed(100, 10ms, 300us);
+  EXPECT_FALSE(play(500ms, 500ms));
+}
+
+TEST_F(DistancesTest, UnequalPathsNeedNoLearningAndNoneIsPlayedAsTheShortest) {
+  for (int i = 0; i < 400; ++i) {
+    const Duration least = 10ms + 3ms * static_cast<int>(random.below(8));
+    const Duration syn = trip(least, 300us);
+    const tcp::Distance played = play(syn, trip(least, 300us)).value();
+    ASSERT_GT(played.delay + played.jitter, least - 1ms) << i;
+  }
 }
 
 }  // namespace

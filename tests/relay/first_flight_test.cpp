@@ -42,8 +42,11 @@ TEST(FirstFlight, ARouteThatHasBecomeShorterIsNotPlayedAtItsOldLength) {
     Conversation(rig, i, 40ms).offer_in_time();
   }
   rig.take<backplane::Claim>();
-  Conversation(rig, 3).offer_in_time();
-  EXPECT_EQ(rig.stats()[Outcome::kUnknownDistance], 1);
+  Conversation talk(rig, 3);
+  talk.offer_in_time();
+  const auto will =
+      Will::open(rig.take<backplane::Claim>().back().will, crypto::Envelope(kWillsKey), talk.flow);
+  EXPECT_EQ(will.value().round_trip, Conversation::kDecoyTrip);
 }
 
 TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
@@ -63,7 +66,7 @@ TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
       }
     }
   }
-  EXPECT_GE(claimed, 12);
+  EXPECT_EQ(claimed, 20);
 }
 
 // How much sooner than its own way allows a flow is answered, once that has grown.

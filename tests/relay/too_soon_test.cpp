@@ -12,8 +12,9 @@ using backplane::Kind;
 struct TooSoon : testing::Test {
   // Up to the offer. `edit` changes the SYN-ACK that the gate tells of.
   template <typename Edit>
-  Conversation& offer(Edit edit, std::optional<tcp::Timestamps> syn_timestamps = {}) {
-    Conversation& talk = talks.emplace_back(rig, talks.size());
+  Conversation& offer(Edit edit, std::optional<tcp::Timestamps> syn_timestamps = {},
+                      Duration hello_trip = Conversation::kDecoyTrip) {
+    Conversation& talk = talks.emplace_back(rig, talks.size(), hello_trip);
     talk.syn_timestamps = syn_timestamps;
     talk.hello();
     edit(talk);
@@ -30,22 +31,24 @@ struct TooSoon : testing::Test {
         [&](Conversation& talk) { talk.syn_ack().time += trip - Conversation::kDecoyTrip; });
   }
 
-  Conversation& offer_with_echo(uint32_t echo, Duration trip) {
+  Conversation& offer_with_echo(uint32_t echo, Duration trip,
+                                Duration hello_trip = Conversation::kDecoyTrip) {
     const auto edit = [&](Conversation& talk) {
       backplane::Passed& passed = talk.syn_ack();
-      const Instant time = passed.time + trip - Conversation::kDecoyTrip;
+      const Instant time = passed.time + trip - hello_trip;
       tcp::Segment syn_ack = tcp::parse_segment(passed.view()).value();
       syn_ack.timestamps = {.value = 7, .echo = echo};
       passed = talk.passed(tcp::to_packet(syn_ack));
       passed.time = time;
     };
-    return offer(edit, {{.value = kSynStamp}});
+    return offer(edit, {{.value = kSynStamp}}, hello_trip);
   }
 
   // Until the first packet for this client, in whole milliseconds.
-  Duration time_to_speak(Conversation& talk) {
+  Duration time_to_speak(Conversation& talk, bool (*counts)(const tcp::Segment&) = nullptr) {
     const auto is_ours = [&](const Rig::Sent& sent) {
-      return tcp::parse_segment(sent.body)->destination == talk.flow.key.client;
+      const tcp::Segment segment = tcp::parse_segment(sent.body).value();
+      return segment.destination == talk.flow.key.client && (counts == nullptr || counts(segment));
     };
     const Instant start = rig.now;
     while (std::ranges::none_of(rig.peek(Kind::kEmit), is_ours) && rig.now < start + 1s) {
@@ -77,6 +80,27 @@ TEST_F(TooSoon, ASynAckThatEchoesAnEarlierSynGivesNoDistance) {
   }
   EXPECT_EQ(rig.stats()[Outcome::kUnknownDistance], 3);
   EXPECT_EQ(first_answer(offer_with_echo(kSynStamp, 10ms)), 10ms);
+}
+
+// Its SYN waits 20 ms in a queue and its hello 8, and then other flows find the queue shorter.
+TEST_F(TooSoon, AQueuedFlowSpeedsUpWithItsRouteButNeverBeyondItsPath) {
+  // A segment behind a hole is acknowledged at once.
+  const auto time_to_answer = [&](Conversation& talk) {
+    talk.hear(rig);
+    talk.client_packet(tcp::kAck, Bytes(10));
+    talk.from_client(Bytes(10));
+    return time_to_speak(talk, [](const tcp::Segment& answer) { return answer.sack.count > 0; });
+  };
+  for (int i = 0; i < 8; ++i) {
+    offer_with_echo(kSynStamp, 10ms);
+  }
+  rig.take<backplane::Claim>();
+  Conversation& queued = offer_with_echo(kSynStamp, 30ms, 18ms);
+  EXPECT_EQ(first_answer(queued), 18ms);
+  offer_with_echo(kSynStamp, 13ms, 13ms);
+  EXPECT_EQ(time_to_answer(queued), 13ms);
+  offer_with_echo(kSynStamp, 4ms, 4ms);
+  EXPECT_EQ(time_to_answer(queued), 10ms);
 }
 
 TEST_F(TooSoon, AnEchoProvesAHandshakeThatIsQuickerThanTheHello) {

@@ -83,7 +83,8 @@ void Handoff::follow(const backplane::Passed& syn_ack, const Tap& gate) {
   follower_->set_hello_wait(hello_wait_);
 }
 
-// A flow answers by its route's distance, so that must agree with what the flow itself has shown.
+// A flow answers by its route's distance, as far as that agrees with what the flow itself has
+// shown.
 std::optional<Outcome> Handoff::measure(const Tap& gate) {
   const tcp::Trace& trace = follower_->trace();
   if (tcp::is_proxied(trace)) {
@@ -93,9 +94,8 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   // Karn's rule: with a retransmission, nobody knows which SYN was answered.
   if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
     context_.distances.add(route_, *trips);
-  } else if (trips && trips->is_hello_prompt && trips->allow(trips->hello) &&
-             std::max(syn_.copies, syn_ack_copies_) > 1) {
-    // A user who is over a second away repeats every SYN, and may be the route's only one.
+  } else if (trips && trips->is_hello_prompt && trips->allow(trips->hello)) {
+    // The SYN met a queue or was repeated, as every SYN is of a user who is over a second away.
     context_.distances.add(route_, trips->hello);
   }
   const Catalogue::Decoy* decoy = context_.settings->catalogue().at(trace.decoy);
@@ -109,6 +109,8 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
     return Outcome::kUnknownDistance;
   }
   distance_ = *distance;
+  const auto latest_trip = context_.distances.note_latest(route_, trips->quicker());
+  distance_.latest_trip = distance_.queue > 0ns ? latest_trip : nullptr;
   return std::nullopt;
 }
 
@@ -328,7 +330,7 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) {
                   .seed = found_->offer.seed,
                   .filler_key = filler_key,
                   .legacy = tcp::Legacy::of(*follower_),
-                  .round_trip = round<microseconds>(distance_.delay + distance_.to_gate),
+                  .round_trip = round<microseconds>(distance_.round_trip()),
                   .jitter = round<microseconds>(distance_.jitter),
                   .client_script_at = static_cast<uint32_t>(found_->script_at),
                   .handoff_at = static_cast<uint32_t>(follower_->decoy_bytes().size()),

@@ -19,7 +19,7 @@ uint32_t flow_label_of(const FlowKey& key, const crypto::Key& secret) {
 }  // namespace
 
 DecoyPath path_of(const tcp::Distance& distance, uint8_t ttl) {
-  const int64_t units = (distance.delay + distance.to_gate) / DecoyPath::kUnit + 1;
+  const int64_t units = distance.round_trip() / DecoyPath::kUnit + 1;
   const int64_t steps = kJitterSteps * distance.jitter / (units * DecoyPath::kUnit);
   return {.round_trip = static_cast<uint16_t>(std::min<int64_t>(units, UINT16_MAX)),
           .jitter = static_cast<uint8_t>(std::min<int64_t>(steps, UINT8_MAX)),

@@ -545,8 +545,7 @@ void Voice::ended(tcp::Ending ending) {
   }
   reach(Stage::kEnded);
   timers_[kIdle] = kNever;
-  closed_at_ = std::max(now_, connection_.time()) + connection_.distance().delay +
-               2 * connection_.distance().jitter + 1ms;
+  closed_at_ = connection_.all_left_by(std::max(now_, connection_.time())) + 1ms;
 }
 
 // Packets that were on their way when the connection ended may still ask for their bytes.

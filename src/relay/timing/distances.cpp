@@ -83,19 +83,39 @@ bool FirstTrips::allow(Duration round_trip) const {
   return round_trip > -kSlack && round_trip < std::min(hello + hello / 4 + kSlack, kLongest);
 }
 
+bool FirstTrips::show_a_queue(Duration jitter) const {
+  const Duration reach = 2 * jitter + kLoneSampleMargin;
+  return is_pair.value_or(false) &&
+         (syn > hello + reach || (is_hello_prompt && hello > syn + reach));
+}
+
 std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
   // Later packets may be so much quicker than a handshake's.
   constexpr Duration kWarmth = 150us;
   constexpr Duration kMostExcess = 1ms;
-  const Duration least = distance.delay + distance.to_gate;
+  // No way to a decoy is longer. Such trips have waited for a timer.
+  constexpr Duration kLongestOwn = 400ms;
+  const Duration least = distance.round_trip();
   const Duration excess = quicker() - least - 2 * distance.jitter;
   // No queue shortens a trip. But a SYN-ACK that may answer an earlier SYN shows none.
-  const bool is_nearer = least > (is_pair.value_or(false) ? quicker() : hello) + kMostExcess;
+  const Duration shown = is_pair.value_or(false) ? quicker() : hello;
   // Our own way to the gate is not the route's fault.
-  if ((distance.delay > 0s && (is_nearer || !allow(least))) || excess > kMostExcess) {
+  const bool is_nearer = distance.delay > 0s && (least > shown + kMostExcess || !allow(least));
+  if (!is_nearer && excess <= kMostExcess) {
+    distance.delay += std::max(excess - kWarmth, 0ns);
+    return distance;
+  }
+  // A packet's copy seems to be answered sooner than it is, so it takes both to shorten a way.
+  const Duration own = is_nearer ? std::min(std::max(syn, hello), least) : shown;
+  if (own > kLongestOwn || own <= distance.to_gate) {
     return std::nullopt;
   }
-  distance.delay += std::max(excess - kWarmth, 0ns);
+  if (!is_nearer && show_a_queue(distance.jitter)) {
+    distance.set_queue_by(own);
+  } else {
+    // This may be a path of its own, on which no answer ever comes sooner.
+    distance.delay = own - distance.to_gate;
+  }
   return distance;
 }
 
@@ -164,6 +184,15 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Du
   const Duration left(std::llround(std::sqrt(std::max(whole * whole - ours * ours, 0.0))));
   return tcp::Distance{
       .delay = typical - spread, .jitter = spread, .to_gate = to_gate, .supplied = spread - left};
+}
+
+std::shared_ptr<const Duration> Distances::note_latest(const Route& route, Duration trip) {
+  std::shared_ptr<Duration>& latest = latest_[route];
+  if (!latest) {
+    latest = std::make_shared<Duration>();
+  }
+  *latest = trip;
+  return latest;
 }
 
 // The samples of the path that `trip` is of, or all of them if too few lie near it.

@@ -70,9 +70,11 @@ struct FirstTrips {
   static std::optional<FirstTrips> of(const tcp::Trace& trace);
   [[nodiscard]] bool allow(Duration round_trip) const;
   [[nodiscard]] Duration quicker() const { return std::min(syn, hello); }
-  // The distance for this flow: lengthened if both trips took a little longer than it can. Nothing
-  // if they show that it is another path's.
+  // This flow's distance, from that of the known path nearest to it. Where its trips contradict
+  // that path, they decide. Nothing if they are too long or too short to be played.
   [[nodiscard]] std::optional<tcp::Distance> fit(tcp::Distance distance) const;
+  // Whether the two differ by more than jitter can explain, so that a queue must have moved.
+  [[nodiscard]] bool show_a_queue(Duration jitter) const;
 };
 
 // Learns each route's round trip and each decoy's jitter from many handshakes. A flow that took its
@@ -89,6 +91,8 @@ class Distances {
   // `offset` is how much longer than a handshake's the round trips of later packets are.
   [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration trip, Duration to_gate,
                                                 Duration step = {}, Duration offset = {}) const;
+  // What the route's newest flow has shown, queued or not. The result follows every later call.
+  std::shared_ptr<const Duration> note_latest(const Route& route, Duration trip);
   // Of a path to the decoy that has shown these samples, which are sorted.
   [[nodiscard]] Duration round_trip(const IpAddress& decoy, std::span<const Duration> own) const;
 
@@ -113,6 +117,7 @@ class Distances {
 
   absl::flat_hash_map<Route, RoundTrips> routes_;
   absl::flat_hash_map<IpAddress, Median> pooled_;
+  absl::flat_hash_map<Route, std::shared_ptr<Duration>> latest_;
   // How far each sample lay from its route's median.
   absl::flat_hash_map<IpAddress, Median> errors_;
   // How far each sample lay from the one before it on its route.

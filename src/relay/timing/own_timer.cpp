@@ -18,7 +18,7 @@ std::optional<tcp::Sighting> sighting_of(ByteView packet, Instant at) {
 OwnTimer::OwnTimer(std::shared_ptr<Calibration> calibration, const tcp::Trace& trace,
                    const tcp::Distance& distance)
     : calibration_(std::move(calibration)),
-      round_trip_(distance.delay + distance.jitter + distance.to_gate - calibration_->offset()) {
+      round_trip_(distance.round_trip() + distance.jitter - calibration_->offset()) {
   auto decoy = trace.from_decoy.begin();
   for (const tcp::Sighting& client : trace.from_client) {
     for (; decoy != trace.from_decoy.end() && decoy->at < client.at; ++decoy) {
