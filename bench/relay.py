@@ -156,6 +156,7 @@ def main() -> int:
     arguments.add_argument("--tap-queues", type=int, default=1, help="of each port, for pages")
     arguments.add_argument("--relays", type=int, default=1, help="for pages")
     arguments.add_argument("--shards-each", type=int, default=1, help="of those relays")
+    arguments.add_argument("--queue-ms", type=float, default=0, help="on the way to each decoy")
     arguments.add_argument("--persona", choices=("libcurl", "chromium"), default="libcurl")
     arguments.add_argument("--surveyed", action="store_true",
                            help="pages by the surveyed sites, as Chromium")

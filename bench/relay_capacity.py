@@ -27,7 +27,8 @@ _full_steps: dict[int, Step] = {}
 def _running(args: Namespace, taps: int) -> ContextManager[PagesRig]:
     return relay_pages.running(
         Options(seed=args.seed, taps=taps, relays=args.relays, shards=args.shards_each,
-                slow_relays=args.slow, surveyed=args.surveyed, persona=args.persona),
+                slow_relays=args.slow, surveyed=args.surveyed, persona=args.persona,
+                queue_ms=args.queue_ms),
         args.tap_queues)
 
 

@@ -61,6 +61,8 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     usual = Options()
     for name in ("taps", "relays", "clients", "shards", "groups", "seed"):
         up.add_argument(f"--{name}", type=int, metavar="N", help=f"default {getattr(usual, name)}")
+    up.add_argument("--queue-ms", type=float, metavar="MS",
+                    help="what other people's queues add to a round trip to a decoy, on average")
     up.add_argument("--routes", choices=ROUTE_MODES, help=f"default {usual.routes}")
     up.add_argument("--routed", action="store_true", help="two real routers choose the routes")
     up.add_argument("--decoys", type=lambda text: tuple(text.split(",")), metavar="A,B",

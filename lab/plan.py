@@ -75,6 +75,10 @@ class Options:
     routed: bool = False
     bfd_ms: int = 100  # a router gives up a link that has been silent for three times as long
     jitter: bool = True
+    # What other people's traffic adds on average to a round trip between a tap and a decoy. Off,
+    # since the standard links have no such queue. Set it to judge a change on a carrier's paths.
+    # See journal/decisions/queued-paths.md.
+    queue_ms: float = 0
     links: tuple[str, ...] = ()  # the clients' in turn, from NAMED_LINKS; by default they are drawn
     product: bool = True  # without it there are no taps, relays or proxies: only visitors
     first_client: int = 0
@@ -130,6 +134,7 @@ class Link:
     buffer_ms: float = ACCESS_BUFFER_MS
     reordering: float = 0
     hold_ms: float = 0
+    queue_ms: float = 0
 
 
 @dataclass(frozen=True)
@@ -268,7 +273,8 @@ class Plan:
                        for client in clients})
 
     def tap_to_decoy(self, decoy: Host) -> Link:
-        return Link(self.random("distance", decoy.name).uniform(2, 20), 0.3)
+        return Link(self.random("distance", decoy.name).uniform(2, 20), 0.3,
+                    queue_ms=self.options.queue_ms / 2)
 
     def backplane(self, a: Host, b: Host) -> Link:
         halves = (self.random("backplane", host.name).uniform(0.05, 0.25) for host in (a, b))

@@ -19,3 +19,6 @@ The margin was 3 ms at first. With 0.5 ms the simulator refused no more flows (2
 A flow that is under way keeps its distance, since its decoy is silent and nothing measures its way.
 
 **Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength`, `NorIsOneThatHasBecomeALittleLonger` and `NorOneThatHasGrownByLessThanAMillisecond`. `DistancesTest.AWayThatHasGrownByLessThanItsJitter*` is expected to fail.
+
+**Since then** such flows are played at their own trips and no longer stay plain ([queued paths](../../decisions/queued-paths.md)). That adds one case to this bug. A flow on the longer of two paths that also meets a moving queue is taken
+for one on the nearest known path, and may later follow a flow of that path.
