@@ -52,6 +52,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Following the decoy in a closed loop](decisions/closed-loop.md)
 - [Tells that need no classifier](decisions/limits-and-rough-paths.md)
 - [Personas' corner cases](decisions/persona-corner-cases.md)
+- [Playing a flow that has met a queue](decisions/queued-paths.md)
 - [Sending when the decoy would](decisions/relay-timing.md)
 - [Stock servers](decisions/stock-servers.md)
 - [What the relay's TCP imitates, in detail](decisions/tcp-corner-cases.md)
@@ -62,8 +63,12 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 - [Listing thousands of decoys](decisions/catalogue.md)
 - [Finding decoys with a census](decisions/census.md)
+- [A bed of sites whose connections last](decisions/lasting-bed.md)
+- [Which of the operator's warnings became defaults](decisions/operator-warnings.md)
 - [Telling the price](decisions/prices.md)
+- [The operator's "no" is one log that only grows](decisions/refusals.md)
 - [Upgrading a relay without waiting](decisions/relay-swap.md)
+- [A survey looks twice before it unlists a site](decisions/second-look.md)
 - [Corner cases of the state and of a tap's record](decisions/state-corner-cases.md)
 - [Corner cases of running a station](decisions/station-corner-cases.md)
 - [Corner cases of finding and listing decoys](decisions/survey-corner-cases.md)
@@ -99,6 +104,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Telling the decoy's packets from the relay's](decisions/promise-checker.md)
 - [What the promise checker's judges demand](decisions/promise-judges.md)
 - [Why the promise checks refuse thousands of streams](decisions/refusals-in-the-checks.md)
+- [A lab with real routers](decisions/routed-lab.md)
 - [What the model assumes, and what the simulator's judges demand](decisions/simulator-judges.md)
 - [The simulator and the model](decisions/simulator.md)
 - [Sweeping faults over the steps of a handoff](decisions/sweeps.md)
@@ -126,9 +132,12 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The client's small rules and constants](decisions/client-rules.md)
 - [Datagrams and calls](decisions/datagrams.md)
 - [A throttled decoy](decisions/decoy-rates.md)
+- [The `http://` proxy copies answers, and parses only their heads](decisions/http-answers-are-copied.md)
 - [A budget for idling and small talk](decisions/idle-budget.md)
 - [The `http://` proxy kept its connection, and no longer does](decisions/kept-http-connections.md)
 - [A network with only NAT64](decisions/nat64.md)
+- [Needs as values, and one place that starts flows](decisions/needs.md)
+- [One exit address for a sitting](decisions/one-exit-address.md)
 - [The frontier for pages on the five decoys](decisions/page-frontier.md)
 - [One client for Linux, Windows and ARM](decisions/portable-client.md)
 - [What seemed to serve only old programs](decisions/profile-notes.md)
@@ -138,6 +147,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The tunnel's thresholds and corner cases](decisions/tunnel-corner-cases.md)
 - [Each end of a tunnel says what it knows](decisions/tunnel-says-what-it-knows.md)
 - [Reliability without timers](decisions/tunnel.md)
+- [On the whole device, UDP follows a new lookup](decisions/udp-follows-a-new-lookup.md)
 - [The whole device, and direct sites](decisions/whole-device.md)
 - [Which decoys a client uses](decisions/working-set.md)
 

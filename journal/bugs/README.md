@@ -26,7 +26,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 38: flows changed hands between healthy relays](open/0038-late-links-move-flows.md)
 - [Bug 39: tags are missed under a flood or at full load](open/0039-tags-missed-under-load.md)
 - [Bug 42: one stolen node could speak as any other](open/0042-one-backplane-key.md)
-- [Bug 43: users can reach a relay's own host through a NAT](open/0043-own-host-behind-a-nat.md)
 - [Bug 44: a secret in a captured path reached every user, and other exposures](open/0044-local-exposures.md)
 - [Bug 45: a site could not opt out before it was listed, and the last decoy stays in the bundle](open/0045-opting-out.md)
 - [Bug 68: paused downloads slowed every other stream (partly open)](open/0068-paused-downloads.md)
@@ -64,13 +63,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 762: seats swing where the pressure comes late and steeply (open)](open/0762-seats-swing.md)
 - [Bug 825: on Windows a paused program loses the last bytes before a reset (open)](open/0825-last-bytes-before-a-reset-on-windows.md)
 - [Bug 929: under a censor who bans bursts, the client got itself banned again and again](open/0929-banned-for-bursts.md)
-- [Bug 935: users reached private IPv4 hosts through the NAT64 of a relay's network](open/0935-private-hosts-through-a-nat64.md)
 - [Bug 1101: open chats resume late after a long outage](open/1101-chats-resume-late.md)
-- [Bug 1102: a relay that is cut off for over 3 s has its programs reset](open/1102-cut-off-relay-loses-its-streams.md)
 - [Bug 1107: a crash that nobody can report shows only after 15 minutes](open/1107-unreported-crash-shows-late.md)
-- [Bug 1108: a blocked upload hears late that its relay's uplink is dead](open/1108-blocked-upload-hears-late.md)
-- [Bug 1125: the client keeps asking for `ipv4only.arpa` in the clear (open)](open/1125-the-search-for-a-nat64-repeats.md)
-- [Bug 1126: a page in the tunnel could embed a direct site (open for private addresses)](open/1126-a-page-embeds-a-direct-site.md)
 - [Bug 1129: a server that DHCP names is reached through the tunnel (open but for time servers' addresses)](open/1129-a-lease-names-a-server-for-one-user.md)
 - [Bug 1224: ordinary IPv6 sites were refused as if a NAT64 served them](open/1224-ordinary-ipv6-sites-are-refused.md)
 - [Bug 1229: the death of a relay that had hung shows late](open/1229-death-of-a-hung-relay-shows-late.md)
@@ -97,16 +91,12 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1428: a client can miss a successor's abort, and waits for 30 s (open)](open/1428-client-misses-a-successors-abort.md)
 - [Bug 1429: two flows seemed to have a deposed relay's packet (open)](open/1429-deposed-relay-suspected.md)
 - [Bug 1430: a dead flow drew no reset for over 7 s (one cause was the judge's, one is likely bug 1761)](open/1430-dead-flow-seemed-unanswered.md)
-- [Bug 1450: `recover` could still lose an opt-out or a profile](open/1450-recover-loses-opt-outs-and-profiles.md)
-- [Bug 1451: old profiles keep faults that have been mended (partly open)](open/1451-old-profiles-keep-mended-faults.md)
 - [Bug 1452: a survey can unlist a sound site, or one of its addresses (partly open)](open/1452-survey-unlists-a-sound-site.md)
-- [Bug 1453: a survey kept a dead or unlearnable site listed for good](open/1453-survey-keeps-a-dead-site.md)
 - [Bug 1454: the check refuses some sound sites (open)](open/1454-sound-sites-are-refused.md)
 - [Bug 1456: users' addresses cross the backplane in the clear (open)](open/1456-addresses-on-the-backplane.md)
 - [Bug 1470: calls are late with download-only decoys, and starve under rationing](open/1470-calls-are-late-or-starve.md)
 - [Bug 1471: a relay's memory is not all counted, and its soak is out of date](open/1471-a-relays-memory-is-not-all-counted.md)
 - [Bug 1472: an unfit relay still draws some users](open/1472-an-unfit-relay-still-draws-users.md)
-- [Bug 1473: a relay's trouble passes for the destination's](open/1473-a-relays-trouble-passes-for-the-destinations.md)
 - [Bug 1474: other local programs can use the proxy's port](open/1474-local-programs-can-use-the-proxy.md)
 - [Bug 1475: anyone with a client can misuse the station](open/1475-anyone-with-a-client-can-misuse-the-station.md)
 - [Bug 1505: a page's flows queue on the user's uplink (fixed for uploads)](open/1505-flows-queue-on-the-uplink.md)
@@ -126,46 +116,24 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1544: across a split backplane, a successor speaks after the old owner's reset (open)](open/1544-a-successor-speaks-after-the-old-owners-reset.md)
 - [Bug 1545: in a crowd, a user with only a feed for a decoy has streams stand still (much eased)](open/1545-a-crowd-starves-a-narrow-user.md)
 - [Bug 1604: a forged SYN let an ended flow's decoy be heard (fixed, unless a forged ACK follows it)](open/1604-a-syn-unsilences-an-expired-flow.md)
-- [Bug 1721: by `http://`, an early 303 cut a Node program's upload](open/1721-an-early-303-cuts-an-upload.md)
-- [Bug 1722: by `http://`, an early answer lacks its last byte if the site resets (open)](open/1722-the-held-byte-is-lost-at-a-reset.md)
-- [Bug 1724: two wrong dates made the client forget the day's cap](open/1724-two-wrong-dates-forget-the-cap.md)
 - [Bug 1725: by `http://`, a program that uploads until it has a whole answer never ends (open)](open/1725-the-held-byte-hangs-a-program.md)
 - [Bug 1743: a change of persona locked out a user who depended on the catalogue](open/1743-a-new-persona-locks-catalogue-users-out.md)
-- [Bug 1747: `recover --from` silently dropped the other branch's tap](open/1747-recover-drops-the-other-branchs-tap.md)
 - [Bug 1763: a dead flow draws no reset while each of its client's tries meets another fault (open)](open/1763-each-try-meets-another-fault.md)
-- [Bug 1780: a request arrived after its program had been reset](open/1780-a-request-arrives-after-its-error.md)
 - [Bug 1781: on Windows a held reset swallowed a program's writes](open/1781-a-held-reset-swallows-writes.md)
 - [Bug 1840: after `down`, a scan finds the retired addresses (open)](open/1840-a-scan-finds-the-retired-addresses.md)
 - [Bug 1865: the check now and then refuses a server with BBR (open, untraced)](open/1865-bbr-at-163-percent.md)
 - [Bug 1881: a closed upload still dies in a kernel that the client cannot see](open/1881-an-unseen-programs-closed-upload-dies.md)
 - [Bug 1900: a departed user keeps a newcomer off a full relay (open, for 30 s)](open/1900-a-departed-user-is-spared.md)
-- [Bug 1940: a ban by resets hides a site's refusal](open/1940-a-ban-by-resets-hides-refusals.md)
-- [Bug 1941: a ban in one family ends associations that only send](open/1941-a-ban-in-one-family-ends-associations.md)
-- [Bug 1943: a masquerading NAT still leads to a relay's host (narrowed)](open/1943-a-masquerade-hides-a-loop.md)
-- [Bug 1954: an unseen uploader hears late that its relay has lost power (open)](open/1954-an-unseen-uploader-waits-after-a-power-loss.md)
-- [Bug 2001: connections to a paused relay's control port reset its users (open)](open/2001-a-full-accept-queue-looks-like-death.md)
-- [Bug 2002: a relay that one tap still hears is given up (open)](open/2002-a-relay-that-one-tap-hears-is-given-up.md)
 - [Bug 2003: idle tunnels keep a new user out for a minute (open)](open/2003-idle-tunnels-keep-newcomers-out.md)
-- [Bug 2021: a DNS service that binds a link resolves nothing (open)](open/2021-a-bound-dns-service-resolves-nothing.md)
-- [Bug 2023: after an upgrade's `down`, one ping shows that the client ran (open)](open/2023-down-after-an-upgrade-shows-to-one-ping.md)
-- [Bug 2024: by `http://`, a sloppy chunk line made wget post again](open/2024-a-sloppy-chunk-line-repeats-a-post.md)
 - [Bug 2026: a late resolver costs minutes on a network with only IPv6 (open)](open/2026-a-late-resolver-delays-the-nat64.md)
-- [Bug 2027: on a full disk the whole device resolves no name (open)](open/2027-a-full-disk-resolves-no-name.md)
-- [Bug 2040: `recover --from` revives an ended consent (open)](open/2040-recover-revives-a-consent.md)
-- [Bug 2041: a restored folder that reaches no node surveys a site that has opted out (open)](open/2041-a-restored-folder-surveys.md)
-- [Bug 2042: a spare does not follow a drained relay's egress address (open)](open/2042-a-spare-does-not-follow.md)
-- [Bug 2043: `recover` gives advice that cannot work (open)](open/2043-recover-advises-a-relay.md)
-- [Bug 2044: the check refuses a sound CUBIC site without SACK (open)](open/2044-a-sound-site-without-sack.md)
-- [Bug 2045: the first survey after the upgrade lists a site that was unlisted by hand (open)](open/2045-the-upgrade-relists.md)
 - [Bug 2046: the upgrade stops a station with one tap for 270 s (open)](open/2046-upgrade-of-a-lone-tap.md)
 - [Bug 2100: a successor aborted a sound flow on a guess (narrowed)](open/2100-a-successor-aborts-on-a-guess.md)
 - [Bug 2101: a first owner's timestamp fitted no socket (open)](open/2101-a-break-in-a-timestamp.md)
-- [Bug 2150: an ACK to an ended flow draws a reset for 15 minutes (open)](open/2150-an-ended-flow-draws-resets-for-15-minutes.md)
 - [Bug 2180: an open page takes the whole ration of addresses (open)](open/2180-an-open-page-takes-the-ration-of-addresses.md)
 - [Bug 2181: after `down`, a query for the device's name server leaves in the clear (open)](open/2181-a-query-for-the-devices-server-leaves-after-down.md)
-- [Bug 2201: stalled uploads give way for a stream that is refused anyway (open)](open/2201-uploads-give-way-for-a-refused-stream.md)
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
 - [Bug 2301: an end waited over a minute for its error (open)](open/2301-a-destination-waited-a-minute-for-its-error.md)
+- [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 
 ## Fixed
 
@@ -189,6 +157,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 35: the decoy's RST was lost where MPLS labels differ by direction](fixed/0035-reset-under-mpls.md)
 - [Bug 40: uploads timed out on mixed routes](fixed/0040-slow-uploads-on-mixed-routes.md)
 - [Bug 41: with no terminal, any first publisher was pinned](fixed/0041-first-publisher-unasked.md)
+- [Bug 43: users can reach a relay's own host through a NAT](fixed/0043-own-host-behind-a-nat.md)
 - [Bug 46: a new node got a removed node's id](fixed/0046-reused-id.md)
 - [Bug 47: a decoy list with other columns was refused](fixed/0047-decoy-list-columns.md)
 - [Bug 48: vanished users keep a full relay shut](fixed/0048-vanished-users-keep-their-places.md)
@@ -558,6 +527,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 932: with a dead resolver, names got the wrong error late, and addresses were refused too](fixed/0932-a-dead-resolver-refused-everything.md)
 - [Bug 933: a site's broken name servers were blamed on the relay](fixed/0933-a-lame-name-was-blamed-on-the-relay.md)
 - [Bug 934: a site behind a wildcard alias could not be reached](fixed/0934-a-wildcard-alias-could-not-be-reached.md)
+- [Bug 935: users reached private IPv4 hosts through the NAT64 of a relay's network](fixed/0935-private-hosts-through-a-nat64.md)
 - [Bug 936: with a long `egress.deny`, one user's UDP reset other users' streams](fixed/0936-a-long-deny-list-stalled-the-shard.md)
 - [Bug 937: one user's large DNS answers overloaded a shard](fixed/0937-large-dns-answers-stalled-the-shard.md)
 - [Bug 938: dials to a dead site took all descriptors, and the relay blamed its uplink](fixed/0938-dials-took-all-descriptors.md)
@@ -636,15 +606,19 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1054: `decoy add` listed a site that `decoy check` refuses](fixed/1054-decoy-add-skips-the-check.md)
 - [Bug 1055: `refractctl` exited with 0 when its output met a full disk](fixed/1055-lost-output-is-no-failure.md)
 - [Bug 1100: a relay that had only paused lost its streams](fixed/1100-paused-relay-loses-its-streams.md)
+- [Bug 1102: a relay that is cut off for over 3 s has its programs reset](fixed/1102-cut-off-relay-loses-its-streams.md)
 - [Bug 1103: a tap's new daemon gave a paused relay up](fixed/1103-new-daemon-gives-a-paused-relay-up.md)
 - [Bug 1104: the wait for a place in a full tunnel has no bound](fixed/1104-the-wait-for-a-place-has-no-bound.md)
 - [Bug 1105: with no network, the client said that the station was busy](fixed/1105-station-busy-with-no-network.md)
 - [Bug 1106: a stopped client's destinations waited 15 minutes](fixed/1106-a-stopped-client-tells-nobody.md)
+- [Bug 1108: a blocked upload hears late that its relay's uplink is dead](fixed/1108-blocked-upload-hears-late.md)
 - [Bug 1120: a program could answer the link through the tunnel](fixed/1120-a-program-answers-the-link-through-the-tunnel.md)
 - [Bug 1121: after `down` and a reload, a bound socket reaches a made-up address](fixed/1121-a-bound-socket-reaches-a-retired-address.md)
 - [Bug 1122: the block saw only the IP layer](fixed/1122-the-block-sees-only-the-ip-layer.md)
 - [Bug 1123: after `down` and a reload, a UDP service ignores a made-up address](fixed/1123-a-service-is-silent-after-down-and-a-reload.md)
 - [Bug 1124: with no `arp` family in nftables, the block was left half set](fixed/1124-no-block-without-an-arp-filter.md)
+- [Bug 1125: the client keeps asking for `ipv4only.arpa` in the clear](fixed/1125-the-search-for-a-nat64-repeats.md)
+- [Bug 1126: a page in the tunnel could embed a direct site](fixed/1126-a-page-embeds-a-direct-site.md)
 - [Bug 1127: with a DNS service on the machine, the device reaches no direct site by name](fixed/1127-a-local-dns-service-hides-direct-sites.md)
 - [Bug 1128: a page could use up the device's addresses](fixed/1128-a-page-uses-up-the-addresses.md)
 - [Bug 1130: a tap that started from an old disk was ready too soon](fixed/1130-old-disk-lacks-a-relay.md)
@@ -733,9 +707,13 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1431: the simulator excused plain flows that a tap held for good (fixed)](fixed/1431-dark-link-excused-held-flows.md)
 - [Bug 1432: a lost tap's route group got under half of its pages (ended with leases)](fixed/1432-lost-taps-group-stayed-slow.md)
 - [Bug 1433: handoffs went on 6 and 8 s after a tap's outage began (ended with leases)](fixed/1433-handoffs-resumed-late.md)
+- [Bug 1450: `recover` could still lose an opt-out or a profile](fixed/1450-recover-loses-opt-outs-and-profiles.md)
+- [Bug 1451: old profiles keep faults that have been mended](fixed/1451-old-profiles-keep-mended-faults.md)
+- [Bug 1453: a survey kept a dead or unlearnable site listed for good](fixed/1453-survey-keeps-a-dead-site.md)
 - [Bug 1455: a killed census left clients' handshakes in the tap's memory](fixed/1455-killed-census-leaves-handshakes.md)
 - [Bug 1457: a server without SACK that remembers reordering was misjudged](fixed/1457-no-sack-and-reordering.md)
 - [Bug 1458: an upgrade stopped service, and swaps failed](fixed/1458-upgrade-outage-and-failed-swaps.md)
+- [Bug 1473: a relay's trouble passes for the destination's](fixed/1473-a-relays-trouble-passes-for-the-destinations.md)
 - [Bug 1476: an outage that ends just before a lookup still moves a call](fixed/1476-an-outage-that-ends-just-before-a-lookup.md)
 - [Bug 1500: a probe's threads corrupted the heap](fixed/1500-probes-corrupt-the-heap.md)
 - [Bug 1501: one damaged root certificate hid all later ones](fixed/1501-a-damaged-root-hides-the-rest.md)
@@ -782,7 +760,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1706: stopping the client lost uploads at a relay that was 80% full](fixed/1706-a-stop-loses-uploads-at-a-crowded-relay.md)
 - [Bug 1707: a direct site's refusal came as "unreachable"](fixed/1707-a-direct-refusal-has-the-wrong-code.md)
 - [Bug 1720: by `http://`, a POST that got no answer was "200 OK" in Chromium](fixed/1720-an-unanswered-post-is-200.md)
+- [Bug 1721: by `http://`, an early 303 cut a Node program's upload](fixed/1721-an-early-303-cuts-an-upload.md)
+- [Bug 1722: by `http://`, an early answer lacks its last byte if the site resets](fixed/1722-the-held-byte-is-lost-at-a-reset.md)
 - [Bug 1723: spare decoys went stale](fixed/1723-spares-go-stale.md)
+- [Bug 1724: two wrong dates made the client forget the day's cap](fixed/1724-two-wrong-dates-forget-the-cap.md)
 - [Bug 1726: by `http://`, Java posted twice after a 102 and a reset](fixed/1726-java-posts-twice-after-a-102.md)
 - [Bug 1740: an edit dropped a relay that the operator could not reach for a moment](fixed/1740-an-edit-drops-an-unreached-relay.md)
 - [Bug 1741: users went on uploading to a site whose consent had ended](fixed/1741-uploads-outlive-the-consent.md)
@@ -790,10 +771,12 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1744: the upgrade's new probe took every site out of the surveys' care](fixed/1744-the-upgrades-probe-ends-the-surveys-care.md)
 - [Bug 1745: a recorder of 0.5.0 ran on through the upgrade, and ended an opt-out](fixed/1745-an-old-recorder-ends-an-opt-out.md)
 - [Bug 1746: after a restore, an opt-out did not stop the recorder](fixed/1746-the-recorder-outlives-a-restore.md)
+- [Bug 1747: `recover --from` silently dropped the other branch's tap](fixed/1747-recover-drops-the-other-branchs-tap.md)
 - [Bug 1748: the first survey after the upgrade listed a site that the operator had unlisted](fixed/1748-the-first-survey-relists-a-site.md)
 - [Bug 1760: after a replayed handshake, a relay answered for a decoy that had a socket (fixed)](fixed/1760-a-replayed-handshake.md)
 - [Bug 1761: a dead flow drew no reset if its client had over 256 KiB in flight (fixed)](fixed/1761-no-reset-behind-a-long-flight.md)
 - [Bug 1762: a successor that had just started left a gap (fixed)](fixed/1762-a-new-successor-left-a-gap.md)
+- [Bug 1780: a request arrived after its program had been reset](fixed/1780-a-request-arrives-after-its-error.md)
 - [Bug 1800: refused flows passed for a censor's freeze](fixed/1800-refused-flows-set-a-horizon.md)
 - [Bug 1841: a test of direct streams waited for a reset that the lab had lost](fixed/1841-a-test-waits-for-a-lost-reset.md)
 - [Bug 1860: a new persona's visits could follow the old one's hello](fixed/1860-visits-overtake-their-persona.md)
@@ -810,21 +793,51 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1933: a link's name made a firewall's reload leak](fixed/1933-a-links-name-kills-the-holder.md)
 - [Bug 1934: a full disk at the first `up` made every later one fail](fixed/1934-a-full-disk-leaves-a-damaged-count.md)
 - [Bug 1935: a DNS service with a link-local upstream found no direct site](fixed/1935-a-link-local-upstream-loses-its-link.md)
+- [Bug 1940: a ban by resets hides a site's refusal](fixed/1940-a-ban-by-resets-hides-refusals.md)
+- [Bug 1941: a ban in one family ends associations that only send](fixed/1941-a-ban-in-one-family-ends-associations.md)
 - [Bug 1942: connections within a relay's host forbade a sound site](fixed/1942-local-connections-forbade-a-site.md)
+- [Bug 1943: a masquerading NAT still leads to a relay's host](fixed/1943-a-masquerade-hides-a-loop.md)
 - [Bug 1944: two forged SYNs let an ended flow's decoy be heard](fixed/1944-two-syns-unsilence-an-ended-flow.md)
 - [Bug 1951: by `http://`, an early 302 was lost if the site then reset](fixed/1951-an-early-redirection-is-lost.md)
 - [Bug 1953: after a 102, a relay's crash became a 520 that blamed the site](fixed/1953-a-relays-crash-is-a-520.md)
+- [Bug 1954: an unseen uploader hears late that its relay has lost power](fixed/1954-an-unseen-uploader-waits-after-a-power-loss.md)
 - [Bug 1960: an interrupted survey ended a consent, and kept its POSTs listed](fixed/1960-an-interrupted-survey-keeps-posts.md)
 - [Bug 1961: `decoy remove` made the station forget that a consent had ended](fixed/1961-a-removal-drops-a-consents-marks.md)
 - [Bug 2000: refused streams kept a relay full](fixed/2000-refused-streams-keep-a-relay-full.md)
+- [Bug 2001: connections to a paused relay's control port reset its users](fixed/2001-a-full-accept-queue-looks-like-death.md)
+- [Bug 2002: a relay that one tap still hears is given up](fixed/2002-a-relay-that-one-tap-hears-is-given-up.md)
 - [Bug 2020: by `http://`, Java posted twice after a 102 and a relay's crash](fixed/2020-java-posts-twice-after-a-crash.md)
+- [Bug 2021: a DNS service that binds a link resolves nothing](fixed/2021-a-bound-dns-service-resolves-nothing.md)
 - [Bug 2022: a SYN from a used decoy draws a reset](fixed/2022-a-syn-from-a-decoy-draws-a-reset.md)
+- [Bug 2023: after an upgrade's `down`, one ping shows that the client ran](fixed/2023-down-after-an-upgrade-shows-to-one-ping.md)
+- [Bug 2024: by `http://`, a sloppy chunk line made wget post again](fixed/2024-a-sloppy-chunk-line-repeats-a-post.md)
 - [Bug 2025: unfinished heads grew the client without a useful bound](fixed/2025-unfinished-heads-grow-the-client.md)
+- [Bug 2027: on a full disk the whole device resolves no name](fixed/2027-a-full-disk-resolves-no-name.md)
+- [Bug 2040: `recover --from` revives an ended consent](fixed/2040-recover-revives-a-consent.md)
+- [Bug 2041: a restored folder that reaches no node surveys a site that has opted out](fixed/2041-a-restored-folder-surveys.md)
+- [Bug 2042: a spare does not follow a drained relay's egress address](fixed/2042-a-spare-does-not-follow.md)
+- [Bug 2043: `recover` gives advice that cannot work](fixed/2043-recover-advises-a-relay.md)
+- [Bug 2044: the check refuses a sound CUBIC site without SACK](fixed/2044-a-sound-site-without-sack.md)
+- [Bug 2045: the first survey after the upgrade lists a site that was unlisted by hand](fixed/2045-the-upgrade-relists.md)
 - [Bug 2120: a shard miscounted its streams after some had given way](fixed/2120-streams-that-gave-way-are-miscounted.md)
 - [Bug 2121: absent users were shed for someone who was refused all the same](fixed/2121-shed-for-one-who-is-refused.md)
 - [Bug 2122: a leftover that lacked only its FIN never gave way](fixed/2122-a-lone-fin-never-gives-way.md)
 - [Bug 2140: VLAN tags took packets past the block](fixed/2140-vlan-tags-pass-the-block.md)
 - [Bug 2141: `--listen` at port 65535 gave direct sites a random port](fixed/2141-no-port-follows-the-last.md)
+- [Bug 2150: an ACK to an ended flow draws a reset for 15 minutes](fixed/2150-an-ended-flow-draws-resets-for-15-minutes.md)
 - [Bug 2160: a server's larger initial window was learned as 10](fixed/2160-a-larger-initial-window-is-learned-as-ten.md)
 - [Bug 2182: the lab's censor gave its verdict before it had read the answer](fixed/2182-the-labs-censor-fell-behind.md)
 - [Bug 2200: by `http://`, an early 301 hung curl](fixed/2200-an-early-301-hung-curl.md)
+- [Bug 2201: stalled uploads give way for a stream that is refused anyway](fixed/2201-uploads-give-way-for-a-refused-stream.md)
+- [Bug 3000: after an outage of a relay's uplink, a request was done twice](fixed/3000-a-request-is-done-twice-after-a-dead-uplink.md)
+- [Bug 3001: a request for `localhost` hid a relay's dead resolver](fixed/3001-localhost-hid-a-dead-resolver.md)
+- [Bug 3002: by `http://`, a request that was done drew a 520](fixed/3002-a-520-for-a-sloppy-head.md)
+- [Bug 3101: with no argument, the client ignored its stored bundle](fixed/3101-the-stored-bundle-is-ignored.md)
+- [Bug 3102: a bundle was refused if it was copied with other text](fixed/3102-a-greeting-spoils-a-bundle.md)
+- [Bug 3106: a lone user's downloads were cut on a poor link](fixed/3106-slow-downloads-were-cut.md)
+- [Bugs 3205 and 3206: a user's exit address changed with no fault](fixed/3205-a-users-exit-address-changed.md)
+- [Bug 3208: the client's own DNS query neither retried by TCP nor failed over](fixed/3208-own-query-neither-retries-nor-fails-over.md)
+- [Bug 3209: a user's `--disable-features=` undid the launcher's](fixed/3209-a-users-switch-undoes-the-launchers.md)
+- [Bug 3210: marks that do not show made a password another one](fixed/3210-unseen-marks-change-a-password.md)
+- [Bug 3211: marks that do not show spoiled a rule for a direct site](fixed/3211-unseen-marks-spoil-a-rule.md)
+- [Bug 3460: under Wine, a killed client's program now and then got no reset](fixed/3460-wine-keeps-a-killed-clients-socket.md)
