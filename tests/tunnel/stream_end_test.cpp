@@ -575,11 +575,18 @@ TEST(Discard, NeitherALostByteNorALostFinIsSentAgain) {
     flow->client.seal(flow->up.sealed(), lost, Instant());
     pair.client->discard(id);
     pair.client->close(id, Ending::kTunnelLost);
+    // The error is held up on a second flow, and a third has room for one frame at a time.
+    const auto slow = pair.flow();
+    slow->up.seal(28);
     flow = nullptr;
     flow = pair.flow();
+    for (int record = 0; record < 5; ++record) {
+      flow->up.carry(28);
+      EXPECT_FALSE(pair.relay->received_whole(id));
+    }
     flow->up.carry(200);
+    slow->up.deliver();
     EXPECT_EQ(pair.relay->unconsumed(id), bytes_arrive ? 5 : 0);
-    EXPECT_FALSE(pair.relay->received_whole(id));
     EXPECT_TRUE(pair.relay->failing(id));
   }
 }
