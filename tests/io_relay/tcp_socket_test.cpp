@@ -1,7 +1,6 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
-#include <linux/filter.h>
 #include <netinet/tcp.h>
 
 #include "io/system/clock.hpp"
@@ -58,43 +57,6 @@ struct TcpSocketTest : testing::Test, relay::Socket::Listener {
 TEST_F(TcpSocketTest, ReportsARefusal) {
   dial();
   EXPECT_EQ(ours->state(), State::kRefused);
-}
-
-TEST_F(TcpSocketTest, ADestinationThatDoesNotReadIsSeldomAsked) {
-  establish();
-  EXPECT_FALSE(ours->is_seldom_asked());
-  for (const Instant end = now() + 30s; !ours->is_seldom_asked() && now() < end; usleep(1000)) {
-    ours->write(Bytes(65'536));
-  }
-  EXPECT_TRUE(ours->is_seldom_asked());
-}
-
-TEST_F(TcpSocketTest, SoIsOneWhoseKernelDropsWhatItHadOfferedRoomFor) {
-  establish();
-  const int size = 2048;
-  setsockopt(theirs.get(), SOL_SOCKET, SO_RCVBUF, &size, sizeof size);
-  for (int count = 0; count < 3; ++count) {
-    ours->write(Bytes(10'000));
-  }
-  for (const Instant end = now() + 30s; !ours->is_seldom_asked() && now() < end;) {
-    usleep(1000);
-  }
-  EXPECT_TRUE(ours->is_seldom_asked());
-}
-
-TEST_F(TcpSocketTest, OneThatIgnoresAFinIsNot) {
-  establish();
-  ours->write(as_bytes("question"));
-  ASSERT_TRUE(poll_until(poller, [&] { return ours->undelivered() == 0; }));
-  EXPECT_FALSE(ours->lacks_only_the_fin());
-  sock_filter drop = BPF_STMT(BPF_RET, 0);
-  const sock_fprog deafness{1, &drop};
-  ASSERT_EQ(setsockopt(theirs.get(), SOL_SOCKET, SO_ATTACH_FILTER, &deafness, sizeof deafness), 0);
-  ours->finish();
-  for (const Instant end = now() + 1s; now() < end; usleep(10'000)) {
-    ASSERT_FALSE(ours->is_seldom_asked());
-  }
-  EXPECT_TRUE(ours->lacks_only_the_fin());
 }
 
 TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {

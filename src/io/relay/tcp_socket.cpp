@@ -95,21 +95,6 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
                                   : std::nullopt;
   }
 
-  [[nodiscard]] bool is_seldom_asked() const override {
-    const tcp_info info = read_info();
-    // One that drops our bytes for lack of room answers each repeat, given a moment.
-    const bool answers_repeats =
-        info.tcpi_last_ack_recv <= info.tcpi_last_data_sent || info.tcpi_last_data_sent * 1ms < 2s;
-    // A repeat of a bare FIN does not count as data sent.
-    return info.tcpi_backoff > 0 &&
-           (info.tcpi_unacked == 0 ? info.tcpi_probes < 2
-                                   : answers_repeats && !lacks_only_the_fin());
-  }
-
-  [[nodiscard]] bool lacks_only_the_fin() const override {
-    return undelivered() == 0 && os::unacknowledged(fd(), 1) > 0;
-  }
-
  private:
   void set_option(int level, int name, int value) {
     setsockopt(fd(), level, name, &value, sizeof value);

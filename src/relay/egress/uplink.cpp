@@ -21,10 +21,6 @@ constexpr Duration kQuietForStreams = 5s;
 constexpr Duration kQuietForDecoys = 20s;
 constexpr Duration kWakeInterval = 2s;
 constexpr size_t kMostWokenAtOnce = 128;
-// An idle client may hear of the error 15 s later, and no user should wait for a minute.
-constexpr Duration kLongestSilence = 40s;
-// After the verdict, a destination has two keep-alives to show that its stream still works.
-constexpr Duration kLastChance = 20s;
 // How long a tunnel stays that has come in spite of an outage, of a part or of the whole way out.
 constexpr Duration kMoveAgain = 2min;
 constexpr Duration kMoveAgainIfCutOff = 5s;
@@ -203,7 +199,7 @@ Uplink::Verdict Uplink::judge_way_out(Instant tunnel_began, Instant now) {
 
 Uplink::Dependant::Dependant(Uplink& uplink, Way family, std::function<void(Instant)> wake,
                              Instant now)
-    : uplink_(uplink), family_(family), wake_(std::move(wake)), heard_at_(now), woken_at_(now) {
+    : uplink_(uplink), family_(family), wake_(std::move(wake)), woken_at_(now) {
   std::list<Dependant*>& list = uplink.family(family).dependants;
   place_ = list.insert(list.end(), this);
 }
@@ -216,17 +212,8 @@ void Uplink::Dependant::set_family(Way family) {
 }
 
 void Uplink::Dependant::note_life(Way way, Instant at) {
-  heard_at_ = std::max(heard_at_, at);
   uplink_.connections_.note_bytes(at);
   uplink_.family(way).check.note_bytes(at);
-}
-
-bool Uplink::Dependant::is_lost(Instant now) const {
-  const auto has_lasted = [&](const Check& check) {
-    return check.is_out() && check.dead_since() <= now - kLastChance &&
-           std::max(heard_at_, check.answered_at()) <= now - kLongestSilence;
-  };
-  return has_lasted(uplink_.connections_) || has_lasted(uplink_.family(family_).check);
 }
 
 Outage Uplink::outage() const {

@@ -27,7 +27,7 @@ namespace refract::relay {
 // another relay, and a user who has found none gets the error that the relay got.
 //
 // Quiet raises the same question while streams are open. Their own destinations are asked first,
-// with keep-alives, so a sound relay seldom troubles a decoy, and a ban resets no stream.
+// with keep-alives, so a sound relay seldom troubles a decoy.
 class Uplink {
  public:
   enum class Verdict : uint8_t { kWorks, kUnknown, kDead };
@@ -46,8 +46,6 @@ class Uplink {
     void note_life(Way way, Instant at);
     // Whether it has been woken since the last call.
     bool take_doubt() { return std::exchange(is_doubted_, false); }
-    // The way out is dead for it, and has been for longer than a user should wait.
-    [[nodiscard]] bool is_lost(Instant now) const;
 
    private:
     friend Uplink;
@@ -56,7 +54,6 @@ class Uplink {
     Way family_;
     std::function<void(Instant)> wake_;
     std::list<Dependant*>::iterator place_;
-    Instant heard_at_;
     Instant woken_at_;
     bool is_doubted_ = false;
   };
@@ -117,7 +114,6 @@ class Uplink {
     }
     [[nodiscard]] Way way() const { return way_; }
     [[nodiscard]] bool is_dead() const { return dead_since_ != kNever; }
-    [[nodiscard]] Instant dead_since() const { return dead_since_; }
     [[nodiscard]] Instant answered_at() const { return answered_at_; }
     [[nodiscard]] Instant rejected_at() const { return rejected_at_; }
     [[nodiscard]] Instant bytes_at() const { return bytes_at_; }
