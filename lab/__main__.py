@@ -61,6 +61,8 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     usual = Options()
     for name in ("taps", "relays", "clients", "shards", "groups", "seed"):
         up.add_argument(f"--{name}", type=int, metavar="N", help=f"default {getattr(usual, name)}")
+    up.add_argument("--bundle", type=int, metavar="N", help="links of unequal length in each route")
+    up.add_argument("--untapped", type=int, metavar="N", help="of those links")
     up.add_argument("--queue-ms", type=float, metavar="MS",
                     help="what other people's queues add to a round trip to a decoy, on average")
     up.add_argument("--routes", choices=ROUTE_MODES, help=f"default {usual.routes}")

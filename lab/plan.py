@@ -79,6 +79,10 @@ class Options:
     # since the standard links have no such queue. Set it to judge a change on a carrier's paths.
     # See journal/decisions/queued-paths.md.
     queue_ms: float = 0
+    # The links of each tapped route, onto which each end hashes a connection, and how many of them
+    # have no tap. The standard lab has no bundles. Set them likewise.
+    bundle: int = 1
+    untapped: int = 0
     links: tuple[str, ...] = ()  # the clients' in turn, from NAMED_LINKS; by default they are drawn
     product: bool = True  # without it there are no taps, relays or proxies: only visitors
     first_client: int = 0
@@ -105,6 +109,8 @@ class Options:
             raise LabError(f"{', '.join(SURVEYED_DECOYS)} go with --surveyed, and no others do")
         if self.surveyed and self.catalogue:
             raise LabError("--surveyed has no --catalogue")
+        if not 0 <= self.untapped < self.bundle:
+            raise LabError("--untapped must be less than --bundle")
         if not set(self.systems) <= set(SYSTEMS):
             raise LabError(f"--systems has only {', '.join(SYSTEMS)}")
         for kind in ("taps", "relays", "clients", "shards"):

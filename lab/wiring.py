@@ -8,6 +8,7 @@ from lab.routes import Conditions, Route, bypasses_routers, route
 
 INTERNET = "internet"
 BACKPLANE = "backplane"
+_MEMBER_STEP_MS = 1
 # To the internet's simulator, the routers and all between them are one tap of this name.
 ROUTERS = "routers"
 _SLOW_MS = 125
@@ -36,16 +37,16 @@ class Wiring:
         self._routes: list[dict[str, Any]] = []
 
     def add(self, start: str, end: str, links: Iterable[Link], source: str = "",
-            destination: str = "") -> None:
+            destination: str = "", member: int = 0) -> None:
         """All routes from one port, or one site, to another share their links."""
         names = []
         for hop, link in enumerate(links):
-            names.append(f"{start}>{end}/{hop}")
+            names.append(f"{start}>{end}/{hop}" + f"#{member}" * bool(member))
             jitter = link.jitter_ms if self._plan.options.jitter else 0
             self._links[names[-1]] = asdict(replace(link, jitter_ms=jitter))
         self._routes.append(
             {"from": Host(start).machine, "to": Host(end).machine, "links": names,
-             "source": source, "destination": destination}
+             "source": source, "destination": destination, "member": member}
         )
 
     def reach(self, start: str, host: Host, links: list[Link]) -> None:
@@ -83,6 +84,23 @@ def _add_route(wiring: Wiring, plan: Plan, conditions: Conditions, client: Host,
     for tap in reversed(taps.down):
         wiring.add(port, east_port(tap), [link], far_end, near_end)
         port, link = west_port(tap), TAP_TO_TAP
+    if taps.down:
+        _add_further_members(wiring, plan, taps, far, client, decoy)
+
+
+def _add_further_members(wiring: Wiring, plan: Plan, taps: Route, far: Link, client: Host,
+                         decoy: Host) -> None:
+    """Of a bundle. Each one's way back is longer than the one before."""
+    censor, out = plan.censor.name, (client.addresses[0], _facing(decoy, client))
+    back = out[1], out[0]
+    for member in range(1, plan.options.bundle):
+        longer = replace(far, delay_ms=far.delay_ms + member * _MEMBER_STEP_MS)
+        if member < plan.options.bundle - plan.options.untapped:
+            wiring.add(censor, west_port(taps.up[0]), [CENSOR_TO_TAP], *out, member)
+            wiring.add(decoy.name, east_port(taps.down[-1]), [longer], *back, member)
+        else:
+            wiring.add(censor, decoy.name, [CENSOR_TO_TAP, far], *out, member)
+            wiring.add(decoy.name, censor, [longer, CENSOR_TO_TAP], *back, member)
 
 
 def _add_abroad(wiring: Wiring, plan: Plan, host: Host, far: Link) -> None:

@@ -192,6 +192,7 @@ PARTS = {
                              _EVERYTHING),
     "overload": _with_aftermath(schedule.overloads, 80, replace(_GATED, relays=1), _EVERYTHING),
     "queues": Part(_overlapping, 100, replace(_LAB, relays=4, queue_ms=10)),
+    "bundles": Part(_overlapping, 100, replace(_LAB, relays=4, bundle=4, untapped=1)),
 }
 _SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
             "stalls", "pages_before_dip", "pages_after_dip",

@@ -54,7 +54,8 @@ Config parse_config(const nlohmann::json& json,
                              .source = parse_ip(route.value("source", "")),
                              .destination = parse_ip(route.value("destination", "")),
                              .links = route.at("links"),
-                             .to = port_index(route.at("to"))});
+                             .to = port_index(route.at("to")),
+                             .member = route.value("member", 0U)});
     for (const std::string& name : config.routes.back().links) {
       if (!config.links.contains(name)) {
         throw Error("a route names the unknown link '{}'", name);

@@ -23,6 +23,8 @@ struct RouteSpec {
   Ip destination{};
   std::vector<std::string> links;
   int to = 0;
+  // Routes that differ only in this are a bundle, numbered from 0. A connection keeps to one.
+  unsigned member = 0;
 };
 
 struct Config {

@@ -29,6 +29,19 @@ std::pair<Ip, Ip> addresses(ByteView frame) {
   return {};
 }
 
+// Of 16 bits, and zero for anything but TCP. It differs for a connection's two directions, as two
+// routers' would.
+uint64_t hash_of_ports(ByteView frame) {
+  constexpr uint8_t kTcp = 6;
+  Reader reader(frame);
+  reader.bytes(12);
+  const bool is_ipv4 = reader.u16() == kIpv4;
+  reader.bytes(is_ipv4 ? 9 : 6);
+  const bool is_tcp = reader.u8() == kTcp;
+  reader.bytes(is_ipv4 ? 10 : 33);
+  return is_tcp ? (reader.u32() * 0x9e3779b97f4a7c15) >> 48 : 0;
+}
+
 // IPv4 with DSCP 46.
 bool is_urgent(ByteView frame) {
   Reader reader(frame);
@@ -52,7 +65,9 @@ void Fabric::configure(const Config& config) {
       delay += config.links.at(name).delay;
     }
     least_delay_ = std::min(least_delay_, delay);
-    routes_[{spec.from, spec.source, spec.destination}] = std::move(route);
+    std::vector<Route>& bundle = routes_[{spec.from, spec.source, spec.destination}];
+    bundle.resize(std::max<size_t>(bundle.size(), spec.member + 1));
+    bundle[spec.member] = std::move(route);
   }
 }
 
@@ -61,7 +76,8 @@ const Fabric::Route* Fabric::find_route(int port, ByteView frame) const {
   for (const auto& key : {std::tuple(port, source, destination),
                           std::tuple(port, Ip{}, destination), std::tuple(port, Ip{}, Ip{})}) {
     if (const auto found = routes_.find(key); found != routes_.end()) {
-      return &found->second;
+      const std::vector<Route>& bundle = found->second;
+      return &bundle[bundle.size() == 1 ? 0 : hash_of_ports(frame) * bundle.size() >> 16];
     }
   }
   return nullptr;

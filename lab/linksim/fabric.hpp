@@ -56,7 +56,7 @@ class Fabric {
 
   unsigned share_;
   std::map<std::string, Link> links_;
-  absl::flat_hash_map<std::tuple<int, Ip, Ip>, Route> routes_;
+  absl::flat_hash_map<std::tuple<int, Ip, Ip>, std::vector<Route>> routes_;
   std::vector<Delivery> in_flight_;  // a heap, earliest first
   Duration least_delay_{};
   // Of the times at which frames were sent, which several cores stamp.

@@ -115,6 +115,29 @@ TEST(Fabric, TheMostExactRouteWinsAndItsDelaysAddUp) {
   EXPECT_EQ(fabric.counters().unrouted, 1U);
 }
 
+TEST(Fabric, ABundleSharesConnectionsOutAndKeepsEachOnOneMember) {
+  Fabric fabric;
+  fabric.configure(config(R"({"seed": 1, "links": {}, "routes": [
+      {"from": "1", "to": "2", "links": []},
+      {"from": "1", "to": "3", "links": [], "member": 1}]})"));
+  for (const bool is_ipv4 : {true, false}) {
+    const auto member_for = [&](uint16_t port, uint8_t ttl) {
+      Writer writer;
+      writer.reserve(12);
+      writer.u16(is_ipv4 ? 0x0800 : 0x86dd).reserve(is_ipv4 ? 8 : 6);
+      writer.u8(is_ipv4 ? ttl : 6).u8(is_ipv4 ? 6 : ttl).reserve(is_ipv4 ? 10 : 32);
+      fabric.handle_frame(1, writer.u16(port).u16(443).u32(ttl).view(), kStart);
+      return fabric.poll_delivery(kStart).value().port - 2;
+    };
+    int on_second = 0;
+    for (uint16_t port = 40'000; port < 40'400; port += 2) {
+      on_second += member_for(port, 64);
+      ASSERT_EQ(member_for(port, 64), member_for(port, 63));
+    }
+    EXPECT_NEAR(on_second, 100, 20);
+  }
+}
+
 TEST(Fabric, FramesInFlightOutlastTheirRoute) {
   Fabric fabric;
   fabric.configure(config(kRoutes));
