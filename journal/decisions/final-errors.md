@@ -51,6 +51,8 @@ Measured in the lab, once each, on four cores of a busy machine. Chromium had lo
 | HTTP/2, and its user only waits | 4.5 s | 43.0 s: until the relay's restart |
 
 In `absences` (100 s, 8,856 streams, seed 17883), the slowest of 58 errors came 11.2 s after a loss of power of 8 s, and 2.1 s after the restart. Before, it was 4.8 s after the loss. No stream was lost in a cut.
+In `egress` (five users and the narrow one, once), no stream was lost, and 16 outlived a dead uplink of 70 s. That part still fails, with three `silent_cut`.
+In one the site's answer came 59 s after the uplink's return, which fits its TCP's doubling of the time between tries. Two were the narrow user's, on the other relay, and were not traced. `absences` failed on two `long_wait` of that user, as the whole check had before.
 The client also goes on probing for the silent relay: often for 45 s, and then within its idle budget.
 
 ## Why a browser's connections are not ended on suspicion

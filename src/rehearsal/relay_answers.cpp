@@ -57,9 +57,8 @@ void World::answer(tunnel::Tunnel& tunnel, const tunnel::Message& message) {
     Reader mark(ByteView(message.body).subspan(sizeof bundle.serial));
     const auto from =
         tunnel::BundleMark::read(mark).within(config::listings_digest(text), text.size());
-    relays_places ? send(MessageType::kBundleRest,
-                         Writer().bytes(from.encode()).bytes(text.subspan(from.offset)).view())
-                  : send(MessageType::kBundle, text);
+    send(MessageType::kBundleRest,
+         Writer().bytes(from.encode()).bytes(text.subspan(from.offset)).view());
   }
   if (message.type == MessageType::kWantCatalogue && !listings_.empty()) {
     send(MessageType::kCatalogue, config::write_listings(listings_));

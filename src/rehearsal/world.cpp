@@ -147,6 +147,12 @@ bool World::run(Duration limit, const std::function<bool()>& done) {
   }
 }
 
+void World::push_bundle(std::string_view text) {
+  const tunnel::BundleMark start{config::listings_digest(as_bytes(text)), 0};
+  tell_client(tunnel::MessageType::kBundleRest,
+              Writer().bytes(start.encode()).bytes(as_bytes(text)).view());
+}
+
 void World::kill_relay(Duration dead_for) {
   cut_relays_power(dead_for);
   was_killed_ = true;

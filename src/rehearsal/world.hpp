@@ -96,6 +96,7 @@ class World : private Host {
   void drop_batches(size_t site);
   // As a relay says it.
   void tell_client(tunnel::MessageType type, ByteView body);
+  void push_bundle(std::string_view text);
   [[nodiscard]] size_t tunnels() const { return tunnels_.size(); }
 
   Agenda agenda;
@@ -107,7 +108,7 @@ class World : private Host {
   std::chrono::seconds clock_error{};
   // What relays answer a request for a bundle with, if anything.
   std::string newest_bundle;
-  // The limit on streams that relays announce. With none they answer as those of 0.5.0 do.
+  // The limit on streams that relays announce. With none, that answer has yet to come.
   std::optional<uint32_t> relays_places = Session::kMostStreams;
   bool relay_has_profiles = true;
   bool fleet_is_full = false;

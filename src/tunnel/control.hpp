@@ -18,10 +18,8 @@ enum class MessageType : uint8_t {
   // From the relay: a profile in its stored format.
   kProfile = 4,
   // From the client: the serial number of its bundle, in 8 bytes, and a BundleMark for the part
-  // that it has of a newer one. With a mark the answer is kBundleRest, and without one kBundle.
+  // that it has of a newer one. The answer is kBundleRest.
   kWantBundle = 5,
-  // From the relay: a newer signed bundle.
-  kBundle = 6,
   // From the relay: a FlowId in 4 bytes, then the decoy's own TLS records that the gate silenced,
   // whole and in order from the handoff point.
   kSilenced = 7,

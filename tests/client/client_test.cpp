@@ -198,12 +198,12 @@ TEST_F(ClientTest, TakesOnlyANewerBundleFromItsPublisher) {
   const StreamId id = open();
   for (const std::string& text : {signed_bundle(crypto::Key{8}, 9),
                                   signed_bundle(world_.publisher, 4), std::string("rubbish")}) {
-    world_.tell_client(tunnel::MessageType::kBundle, as_bytes(text));
+    world_.push_bundle(text);
   }
   world_.run(30s);
   EXPECT_THAT(world_.refreshed, IsEmpty());
 
-  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(signed_bundle(world_.publisher, 6)));
+  world_.push_bundle(signed_bundle(world_.publisher, 6));
   ASSERT_TRUE(world_.run(30s, [&] { return world_.refreshed.size() == 1; }));
   const size_t before = world_.sites[kFiles].flows;
   EXPECT_TRUE(echoes(id, std::string(200'000, 'x'), 100s));

@@ -21,7 +21,7 @@ class OptOutTest : public ClientTest {
 TEST_F(OptOutTest, AClientThatHearsOfTheLastDecoysStopsAndSaysWhy) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));
-  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(last_, world_.publisher)));
+  world_.push_bundle(sign_bundle(last_, world_.publisher));
   ASSERT_TRUE(world_.run(30s, [&] { return !world_.refreshed.empty(); }));
   world_.run(1s);
 

@@ -11,8 +11,7 @@ class RefreshTest : public ClientTest {
   void refresh() {
     ASSERT_TRUE(echoes(open(), "before"));
     ++next_.serial;
-    world_.tell_client(tunnel::MessageType::kBundle,
-                       as_bytes(sign_bundle(next_, world_.publisher)));
+    world_.push_bundle(sign_bundle(next_, world_.publisher));
     world_.run(30s);
   }
 
@@ -69,8 +68,7 @@ class TwoRoots : public ClientTest {
   void offer(const std::string& roots) {
     ++next_.serial;
     next_.roots = roots;
-    world_.tell_client(tunnel::MessageType::kBundle,
-                       as_bytes(sign_bundle(next_, world_.publisher)));
+    world_.push_bundle(sign_bundle(next_, world_.publisher));
   }
 
   [[nodiscard]] std::string root_of(const std::string& host) const {
@@ -158,13 +156,6 @@ TEST(Refresh, ComesWholeIfThePartThatWasKeptIsDamaged) {
   EXPECT_EQ(world.bundle_refusals.size(), 1);
 }
 
-TEST_F(RefreshTest, ComesFromARelayThatKnowsNoOffsets) {
-  ++next_.serial;
-  world_.newest_bundle = sign_bundle(next_, world_.publisher);
-  world_.relays_places.reset();
-  EXPECT_TRUE(world_.run(1min, [&] { return !world_.refreshed.empty(); }));
-}
-
 TEST_F(RefreshTest, TakesNoUsersOnlyAddressFamilyAway) {
   for (config::Bundle::Decoy& decoy : next_.decoys) {
     std::erase_if(decoy.addresses, [](const IpAddress& address) { return address.is_v4(); });
@@ -227,7 +218,7 @@ TEST_F(RefreshTest, ASiteThatHasOptedOutIsLeftAloneThoughNoOtherWorks) {
   next_.opt_outs = {config::opt_out_of(listed_[kCalls].profile)};
   ASSERT_TRUE(echoes(open(), "before"));
   ++next_.serial;
-  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next_, world_.publisher)));
+  world_.push_bundle(sign_bundle(next_, world_.publisher));
   ASSERT_TRUE(world_.run(30s, [&] { return !world_.refreshed.empty(); }));
   world_.run(1s);
 

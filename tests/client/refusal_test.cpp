@@ -90,7 +90,7 @@ TEST(Streams, AskOnceForEachPlaceAndSayWhenFewerWait) {
   EXPECT_EQ(request_after_opening(0), Bytes());
 }
 
-TEST_F(ClientTest, ARelayThatNamesNoLimitGetsNoMoreThan512) {
+TEST_F(ClientTest, ARelayThatHasYetToNameItsLimitGetsNoMoreThan512) {
   world_.relays_places.reset();
   for (int count = 0; count < 600; ++count) {
     client_.open({"blocked.example", 443}, world_.now());

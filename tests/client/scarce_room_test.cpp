@@ -78,7 +78,7 @@ TEST_F(OnlyUploadsWork, ASiteThatWasUnlistedForAWhileServesAgain) {
   config::Bundle next = world_.bundle;
   ++next.serial;
   next.decoys.pop_back();
-  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next, world_.publisher)));
+  world_.push_bundle(sign_bundle(next, world_.publisher));
   ASSERT_EQ(fetch(world_, 1, 0s, 300'000, 100'000).whole, 1);
   ASSERT_EQ(world_.refreshed.size(), 1);
   route_downloads(Route::kUntapped);
@@ -106,7 +106,7 @@ TEST(ScarceRoom, ASiteThatWasUnlistedBesideOneWithNoRoomUpwardServesAgain) {
   config::Bundle next = world.bundle;
   ++next.serial;
   next.decoys.pop_back();
-  world.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next, world.publisher)));
+  world.push_bundle(sign_bundle(next, world.publisher));
   ASSERT_EQ(fetch(world, 1, 0s, 100, 1'000'000).whole, 1);
   ASSERT_EQ(world.refreshed.size(), 1);
   ASSERT_FALSE(world.sites[0].played.empty());
@@ -198,7 +198,7 @@ class AwaitsABundle {
     EXPECT_FALSE(loads());
     world.newest_bundle = sign_bundle(next, world.publisher);
     world.tell_client(tunnel::MessageType::kProfile, Bytes(300'000));
-    world.tell_client(tunnel::MessageType::kBundle, as_bytes(world.newest_bundle));
+    world.push_bundle(world.newest_bundle);
   }
 
   bool loads() { return fetch(world, 1, 0s, 500, 300'000).whole == 1; }

@@ -47,7 +47,8 @@ struct MessengerTest : SessionTest {
     for (int round = 0; round < 100; ++round) {
       exchange(1);
       while (const auto message = client->poll_message()) {
-        const bool is_newest = as_text(message->body) == context.settings->bundle();
+        const bool is_newest = message->type == MessageType::kBundleRest &&
+                               as_text(message->body).ends_with(context.settings->bundle());
         all.emplace_back(message->type == MessageType::kSeat ? kSeats.at(message->body.at(0))
                          : is_newest                         ? "bundle"
                          : message->body == context.settings->catalogue().part(0) &&

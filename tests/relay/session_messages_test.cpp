@@ -16,7 +16,10 @@ TEST_F(SessionTest, ABundleThatIsPublishedLaterIsSentUnasked) {
   context.settings = newer;
   context.sessions.announce_bundle(now);
   exchange(10);
-  EXPECT_EQ(as_text(client->poll_message().value().body), newer->bundle());
+  const Bytes body = client->poll_message().value().body;
+  Reader in(body);
+  EXPECT_EQ(tunnel::BundleMark::read(in).offset, 0);
+  EXPECT_EQ(as_text(in.rest()), newer->bundle());
 }
 
 TEST_F(SessionTest, AProfileThatIsTooLargeToSendHoldsUpNoOtherMessage) {

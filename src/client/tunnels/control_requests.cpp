@@ -164,11 +164,6 @@ void ControlRequests::handle_message(Session& session, const tunnel::Message& me
       session.requests.share_bytes += message.body.size();
       take_share(in, now);
       break;
-    case MessageType::kBundle:
-      if (refresh_bundle(as_text(message.body))) {
-        session.requests.next_refresh = {};
-      }
-      break;
     case MessageType::kBundleRest:
       complete_bundle(session, message.body);
       break;

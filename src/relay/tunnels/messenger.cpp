@@ -44,13 +44,10 @@ void Messenger::answer(const tunnel::Message& message, Instant now) {
     offer_catalogue(*part_);
   } else if (message.type == MessageType::kWantBundle) {
     bundle_serial_ = request.u64();
-    if (!request.empty()) {
-      bundle_mark_ = tunnel::BundleMark::read(request);
-    }
+    bundle_mark_ = tunnel::BundleMark::read(request);
     offer_bundle();
     // A user who only chats would never have a turn. Such requests are spread over the hour.
-    if (std::ranges::count(owed_, bundle_mark_ ? MessageType::kBundleRest : MessageType::kBundle,
-                           &Owed::type) > 0) {
+    if (std::ranges::count(owed_, MessageType::kBundleRest, &Owed::type) > 0) {
       context_.seats.ask(holder_, now);
     }
   } else if (message.type == MessageType::kPlaces) {
@@ -121,12 +118,8 @@ void Messenger::offer_bundle() {
   }
   bundle_serial_ = settings->bundle_serial();
   const ByteView text = as_bytes(settings->bundle());
-  if (bundle_mark_) {
-    const tunnel::BundleMark from = bundle_mark_->within(settings->bundle_digest(), text.size());
-    owe({MessageType::kBundleRest, text.subspan(from.offset), settings, from.encode()});
-  } else {
-    owe({MessageType::kBundle, text, settings});
-  }
+  const tunnel::BundleMark from = bundle_mark_.within(settings->bundle_digest(), text.size());
+  owe({MessageType::kBundleRest, text.subspan(from.offset), settings, from.encode()});
 }
 
 void Messenger::owe(Owed message) {

@@ -27,7 +27,7 @@ class Messenger {
   // If the client lacks the newest.
   void offer_bundle();
 
-  // The most streams that the client opens. One of 0.5.0 does not say, and knows no newer notice.
+  // The most streams that the client opens. Nothing until it has said.
   [[nodiscard]] std::optional<size_t> clients_places() const { return clients_places_; }
   // Its client holds a stream back for want of a place, and none has been freed for that yet.
   [[nodiscard]] bool wants_place() const { return places_wanted_ > 0; }
@@ -69,8 +69,8 @@ class Messenger {
   cover::Dealer::Account shares_;
   // Of the newest bundle that the client has or is owed. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;
-  // How much it has of a newer one, if it can take the rest alone.
-  std::optional<tunnel::BundleMark> bundle_mark_;
+  // How much it has of a newer one.
+  tunnel::BundleMark bundle_mark_;
   std::optional<Part> part_;
   std::optional<size_t> clients_places_;
   size_t told_places_ = 0;
