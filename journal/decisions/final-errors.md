@@ -26,6 +26,8 @@ The tester's rough patch had the core of that, in 25 deleted lines. It missed th
 
 [Bug 3300](../bugs/open/3300-acknowledged-bytes-follow-a-clients-own-error.md) is what remains, where P2 and the first rule exclude one another.
 
+A removal is proof only if the relay is off. An independent tester (a model) removed one that was merely cut off, and it delivered 511 KB after the error. A relay that reset its streams on reading of its removal would not hear of that in the cut, so the manual says to switch it off first.
+
 The taps still wait 3.3 s, and ask each other, before they believe a refusal, since a firewall can refuse too. A firewall that rejects all of a relay's backplane traffic still looks like its death.
 
 ## The tables
