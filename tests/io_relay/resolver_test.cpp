@@ -14,14 +14,18 @@ namespace {
 struct Asker final : relay::Lookup::Listener {
   void handle_addresses(std::span<const IpAddress> addresses, Instant /*now*/) override {
     answer.emplace(addresses.begin(), addresses.end());
+    is_partial = lookup && lookup->is_partial();
     lookup.reset();
   }
   void handle_no_answer(Instant now) override {
     has_failed = true;
     handle_addresses({}, now);
   }
+  [[nodiscard]] bool needs_ipv6() const override { return waits_for_ipv6; }
 
   std::unique_ptr<relay::Lookup> lookup;
+  bool waits_for_ipv6 = false;
+  bool is_partial = false;
   bool has_failed = false;
   std::optional<std::vector<IpAddress>> answer;
 };
@@ -264,6 +268,36 @@ TEST_F(ResolverTest, AnIpv4AddressThatComesLateIsNotLost) {
   Asker asker;
   asker.lookup = resolver.resolve("known.example", asker);
   EXPECT_EQ(wait_for(asker), (std::vector{address, *ipv6}));
+}
+
+TEST_F(ResolverTest, AnAnswerThatLeftIpv6OutSaysSoAndIsNotGivenToOneWhoNeedsThat) {
+  ipv6 = IpAddress::parse("2001:db8::7");
+  lost_aaaa_questions = 2;
+  std::array<Asker, 3> askers;
+  askers[2].waits_for_ipv6 = true;
+  for (Asker& asker : askers) {
+    asker.lookup = resolver.resolve("known.example", asker);
+    EXPECT_EQ(wait_for(asker).size(), asker.waits_for_ipv6 ? 2 : 1);
+    EXPECT_NE(asker.is_partial, asker.waits_for_ipv6);
+  }
+}
+
+TEST_F(ResolverTest, ASilentServerIsAskedLastButStillAsked) {
+  Descriptor first = bound_socket(SOCK_DGRAM | SOCK_NONBLOCK);
+  resolver.set_servers({local_endpoint(first.get()), local_endpoint(server.get())});
+  auto questions_in_vain = [&, number = 0]() mutable {
+    Asker asker;
+    asker.lookup = resolver.resolve("known" + std::to_string(++number), asker);
+    EXPECT_EQ(wait_for(asker), std::vector{address});
+    int count = 0;
+    for (; recv(first.get(), nullptr, 0, 0) == 0; ++count) {
+    }
+    return count;
+  };
+  for (int turn = 0; turn < 2; ++turn, std::swap(first, server)) {
+    EXPECT_GT(questions_in_vain(), 0);
+    EXPECT_EQ(questions_in_vain(), 0);
+  }
 }
 
 TEST_F(ResolverTest, NorIsALateIpv6AddressOnAHostThatHasNoIpv4) {

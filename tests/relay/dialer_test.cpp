@@ -105,7 +105,7 @@ TEST_F(DialerTest, TriesThePermittedAddressesInTurn) {
   dial("site.example");
   egress.queries[0].answer({"198.18.0.1", "10.0.0.1", "198.18.0.2", "198.18.0.3"}, now);
   egress.peers[0].become(Socket::State::kRefused, now);
-  timers.run(now + 2s);
+  timers.run(now + 250ms);
   ASSERT_EQ(egress.peers.size(), 3);
   EXPECT_EQ(egress.peers[1].endpoint, at("198.18.0.2"));
   egress.peers[2].become(Socket::State::kOpen, now + 2s);
@@ -117,6 +117,8 @@ TEST_F(DialerTest, WithNoSocketToSpareItStillTriesEachAddress) {
   spare.set_limit(1, 1);
   dial("site.example");
   egress.queries[0].answer({"198.18.0.1", "198.18.0.2"}, now);
+  timers.run(now + 1s);
+  EXPECT_EQ(egress.peers.size(), 1) << "a far site needs time to answer";
   timers.run(now + 2s);
   EXPECT_EQ(egress.peers[0].listener, nullptr);
   egress.peers.at(1).become(Socket::State::kOpen, now + 2s);

@@ -55,6 +55,7 @@ class FakeEgress final : public Egress {
   struct Query {
     std::string name;
     Lookup::Listener* listener = nullptr;  // null once cancelled
+    bool is_partial = false;
 
     void answer(std::initializer_list<std::string_view> texts, Instant now) const {
       std::vector<IpAddress> addresses;
@@ -112,6 +113,7 @@ class FakeEgress final : public Egress {
   struct FakeLookup final : Lookup {
     explicit FakeLookup(Query& asked) : query(asked) {}
     ~FakeLookup() override { query.listener = nullptr; }
+    [[nodiscard]] bool is_partial() const override { return query.is_partial; }
 
     Query& query;
   };

@@ -8,7 +8,7 @@
 #include "io/relay/descriptor_limit.hpp"
 #include "io/relay/dns_answer.hpp"
 #include "io/station/boot_clock.hpp"
-#include "wire/nat64.hpp"
+#include "io/station/socket_address.hpp"
 
 namespace refract::io {
 namespace {
@@ -20,12 +20,12 @@ constexpr size_t kMostNames = 2 * kMostQueries;
 constexpr Duration kAnswerLife = 5s;
 constexpr Duration kTick = 250ms;
 // How long one family's addresses wait for the other's. That gets all of its tries, unless these
-// are of IPv4 and the host has a way to them.
+// are of IPv4, the host has a way to them, and the asker can do without IPv6.
 constexpr Duration kShortWait = 50ms;
 constexpr Duration kLongWait = 8s;
 constexpr size_t kMostChannels = 64;
-// c-ares reads the system's list of servers only for a new channel.
-constexpr Duration kSystemServersLife = 5s;
+// A channel reads the system's list of servers, and orders its servers, only when it is made.
+constexpr Duration kChannelLife = 5s;
 
 constexpr std::array kNoSuchName{ARES_ENOTFOUND, ARES_ENODATA, ARES_EBADNAME, ARES_ENONAME};
 
@@ -46,6 +46,21 @@ std::optional<IpAddress> in_hosts_file(ares_channel channel, const std::string& 
   return address;
 }
 
+std::vector<Endpoint> servers_of(ares_channel channel) {
+  ares_addr_port_node* list = nullptr;
+  check(ares_get_servers_ports(channel, &list));
+  std::vector<Endpoint> servers;
+  for (const ares_addr_port_node* each = list; each != nullptr; each = each->next) {
+    const ByteView raw(reinterpret_cast<const uint8_t*>(&each->addr),
+                       each->family == AF_INET ? 4 : 16);
+    servers.push_back(
+        {IpAddress::from_bytes(raw),
+         static_cast<uint16_t>(each->udp_port != 0 ? each->udp_port : NS_DEFAULTPORT)});
+  }
+  ares_free_data(list);
+  return servers;
+}
+
 }  // namespace
 
 // It is in one list at most: its name's, and then the resolver's list of those answered.
@@ -60,9 +75,12 @@ class Resolver::Waiter final : public relay::Lookup {
     answered.splice(answered.end(), *std::exchange(list_, &answered), place_);
   }
 
+  [[nodiscard]] bool is_partial() const override { return answer_.is_partial; }
+
   void deliver(Instant now) {
     leave();
-    const Answer given = std::move(answer_);
+    // The listener may destroy this.
+    const Answer given{answer_.kind, std::move(answer_.addresses)};
     if (given.kind == Answer::Kind::kAddresses) {
       listener_.handle_addresses(given.addresses, now);
     } else if (given.kind == Answer::Kind::kUnanswered) {
@@ -89,26 +107,35 @@ class Resolver::Waiter final : public relay::Lookup {
 // each query has a channel to itself, and a forger has to guess its port as well as its id.
 class Resolver::Channel final : private Poller::Watcher {
  public:
-  Channel(Poller& poller, const std::vector<Endpoint>& servers) : poller_(poller) {
+  Channel(Poller& poller, const std::vector<Endpoint>& servers, const relay::RecentFailures& silent)
+      : poller_(poller) {
     // No search domains: a user's "intranet" must not become the carrier's.
     ares_options options{.timeout = 1000,
                          .tries = 3,
                          .sock_state_cb = handle_socket_state,
                          .sock_state_cb_data = this};
     ares_channel channel = nullptr;
-    check(ares_init_options(
-        &channel, &options,
-        ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_DOMAINS | ARES_OPT_SOCK_STATE_CB));
+    check(ares_init_options(&channel, &options,
+                            ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_DOMAINS |
+                                ARES_OPT_SOCK_STATE_CB | ARES_OPT_NOROTATE));
     channel_.reset(channel);
     ares_set_socket_configure_callback(
         channel, [](int fd, int /*type*/, void* /*data*/) { return is_for_users(fd) ? 0 : -1; },
         nullptr);
-    if (!servers.empty()) {
-      const auto text = [](std::string* out, const Endpoint& server) {
-        *out += server.to_string();
-      };
-      check(ares_set_servers_ports_csv(channel, absl::StrJoin(servers, ",", text).c_str()));
-    }
+    servers_ = servers.empty() ? servers_of(channel) : servers;
+    std::ranges::stable_partition(
+        servers_, [&](const Endpoint& server) { return !silent.contains(server, boot_now()); });
+    const auto text = [](std::string* out, const Endpoint& server) { *out += server.to_string(); };
+    check(ares_set_servers_ports_csv(channel, absl::StrJoin(servers_, ",", text).c_str()));
+  }
+
+  [[nodiscard]] const std::vector<Endpoint>& servers() const { return servers_; }
+  // The server whose answer is being handled. c-ares does not say.
+  [[nodiscard]] std::optional<Endpoint> answerer() const {
+    SocketAddress peer;
+    socklen_t size = sizeof peer;
+    return getpeername(reading_, &peer.any, &size) == 0 ? std::optional(peer.endpoint())
+                                                        : std::nullopt;
   }
 
   [[nodiscard]] ares_channel get() const { return channel_.get(); }
@@ -129,11 +156,14 @@ class Resolver::Channel final : private Poller::Watcher {
   }
 
   void handle_events(int fd, uint32_t events, Instant /*now*/) override {
-    ares_process_fd(get(), (events & ~EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD,
-                    (events & EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD);
+    reading_ = (events & ~EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD;
+    ares_process_fd(get(), reading_, (events & EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD);
+    reading_ = ARES_SOCKET_BAD;
   }
 
   Poller& poller_;
+  std::vector<Endpoint> servers_;
+  int reading_ = ARES_SOCKET_BAD;
   std::unique_ptr<ares_channeldata, decltype(&ares_destroy)> channel_{nullptr, ares_destroy};
 };
 
@@ -166,19 +196,19 @@ Resolver::Channel& Resolver::free_channel() {
   if (least != current.end() && ((*least)->queries == 0 || current.size() == kMostChannels)) {
     return **least;
   }
-  return *channels_.emplace_back(std::make_unique<Channel>(poller_, servers_));
+  return *channels_.emplace_back(std::make_unique<Channel>(poller_, servers_, silent_servers_));
 }
 
 std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
                                                  relay::Lookup::Listener& listener) {
   const std::string key(name);
-  Name& entry = names_[key];
+  Name& entry = names_[{key, listener.needs_ipv6()}];
   if (entry.expires <= std::max(boot_now(), failed_at_ + kAnswerLife)) {
     if (queries_.size() >= kMostQueries && !drop_unwanted()) {
       return std::make_unique<Waiter>(listener, answered_);
     }
     try {
-      queries_.push_back({*this, free_channel(), key, &entry});
+      queries_.push_back({*this, free_channel(), key, &entry, listener.needs_ipv6()});
     } catch (const Error&) {
       // Out of descriptors, most likely.
       return std::make_unique<Waiter>(listener, answered_);
@@ -189,7 +219,7 @@ std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
   }
   auto waiter = std::make_unique<Waiter>(listener, entry.waiters);
   if (entry.expires != kNever) {
-    waiter->answer({Answer::Kind::kAddresses, entry.addresses}, answered_);
+    waiter->answer(entry.answer, answered_);
   }
   return waiter;
 }
@@ -239,7 +269,7 @@ bool Resolver::drop_unwanted() {
   return true;
 }
 
-void Resolver::handle_answer(void* query, int status, int /*timeouts*/, unsigned char* answer,
+void Resolver::handle_answer(void* query, int status, int timeouts, unsigned char* answer,
                              int size) {
   std::optional<std::vector<IpAddress>> found;
   if (status == ARES_SUCCESS) {
@@ -247,7 +277,23 @@ void Resolver::handle_answer(void* query, int status, int /*timeouts*/, unsigned
   } else if (std::ranges::count(kNoSuchName, status) > 0) {
     found.emplace();
   }
-  static_cast<Query*>(query)->handle_addresses(found);
+  Query& asked = *static_cast<Query*>(query);
+  if (found && timeouts > 0) {
+    asked.resolver.note_answer_after_timeout(asked.channel);
+  }
+  asked.handle_addresses(found);
+}
+
+// A name that no server answers shows nothing of any of them.
+void Resolver::note_answer_after_timeout(const Channel& channel) {
+  const auto answerer =
+      std::find(channel.servers().begin(), channel.servers().end(), channel.answerer());
+  if (answerer != channel.servers().begin() && answerer != channel.servers().end()) {
+    std::for_each(channel.servers().begin(), answerer,
+                  [&](const Endpoint& server) { silent_servers_.note(server, boot_now()); });
+    silent_servers_.forget(*answerer);
+    outdate_channels();
+  }
 }
 
 void Resolver::Query::handle_addresses(const std::optional<std::vector<IpAddress>>& found) {
@@ -260,7 +306,7 @@ void Resolver::Query::handle_addresses(const std::optional<std::vector<IpAddress
     due = Instant();
   } else if (!addresses.empty()) {
     const bool will_do =
-        addresses.front().is_v4() && text != kNat64Name && resolver.has_way_to_(addresses.front());
+        addresses.front().is_v4() && !needs_ipv6 && resolver.has_way_to_(addresses.front());
     due = boot_now() + (will_do ? kShortWait : kLongWait);
   }
   resolver.next_due_ = std::min(resolver.next_due_, due);
@@ -272,16 +318,15 @@ void Resolver::finish_queries(Instant now) {
       continue;
     }
     Name& name = *std::exchange(query.name, nullptr);
-    name.addresses = query.addresses;
-    name.expires = now + (name.addresses.empty() || names_.size() > kMostNames ? 0s : kAnswerLife);
-    Answer answer{Answer::Kind::kAddresses, name.addresses};
-    if (name.addresses.empty() && query.is_unanswered) {
-      answer.kind =
+    name.answer = {Answer::Kind::kAddresses, query.addresses, query.open > 0};
+    name.expires = now + (query.addresses.empty() || names_.size() > kMostNames ? 0s : kAnswerLife);
+    if (query.addresses.empty() && query.is_unanswered) {
+      name.answer.kind =
           has_descriptor_for_users() ? Answer::Kind::kUnanswered : Answer::Kind::kNotAsked;
       failed_at_ = now;
     }
     while (!name.waiters.empty()) {
-      name.waiters.front()->answer(answer, answered_);
+      name.waiters.front()->answer(name.answer, answered_);
     }
     query.due = kNever;
     if (query.open > 0 && query.channel.queries == 1) {
@@ -297,8 +342,8 @@ void Resolver::finish_queries(Instant now) {
 }
 
 void Resolver::handle_timer(Instant now) {
-  if (servers_.empty() && now >= servers_expire_) {
-    servers_expire_ = now + kSystemServersLife;
+  if (now >= servers_expire_) {
+    servers_expire_ = now + kChannelLife;
     outdate_channels();
   }
   if (now >= next_tick_) {

@@ -13,7 +13,8 @@
 namespace refract::io {
 
 // One shard's name resolution, through c-ares. Lookups of one name share one query, and its answer
-// for a few seconds. Names are held in memory only.
+// for a few seconds. Names are held in memory only. Servers are asked in their listed order, but
+// those that have lately been silent last.
 class Resolver final {
  public:
   Resolver(Poller& poller, std::function<bool(const IpAddress&)> has_way_to);
@@ -40,10 +41,11 @@ class Resolver final {
 
     Kind kind = Kind::kNotAsked;
     std::vector<IpAddress> addresses;
+    bool is_partial = false;
   };
 
   struct Name {
-    std::vector<IpAddress> addresses;
+    Answer answer;
     // kNever while the query is open.
     Instant expires;
     Waiters waiters;
@@ -56,6 +58,7 @@ class Resolver final {
     std::string text;
     // Null once it has been answered.
     Name* name;
+    bool needs_ipv6;
     std::vector<IpAddress> addresses;
     int open = 0;
     // For one family at least.
@@ -72,6 +75,7 @@ class Resolver final {
   // False if most queries are wanted.
   bool drop_unwanted();
   static void handle_answer(void* query, int status, int timeouts, unsigned char* answer, int size);
+  void note_answer_after_timeout(const Channel& channel);
   void outdate_channels();
   Channel& free_channel();
   void finish_queries(Instant now);
@@ -80,7 +84,9 @@ class Resolver final {
   std::function<bool(const IpAddress&)> has_way_to_;
   std::vector<std::unique_ptr<Channel>> channels_;
   std::vector<Endpoint> servers_;
-  absl::node_hash_map<std::string, Name> names_;
+  relay::RecentFailures silent_servers_;
+  // By text, and by whether IPv6 is needed.
+  absl::node_hash_map<std::pair<std::string, bool>, Name> names_;
   std::list<Query> queries_;
   Waiters answered_;
   Instant next_due_ = kNever;

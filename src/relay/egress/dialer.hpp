@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "relay/egress/dial_order.hpp"
 #include "relay/egress/egress.hpp"
 #include "relay/egress/egress_policy.hpp"
 #include "relay/egress/spare_sockets.hpp"
@@ -13,7 +14,11 @@
 namespace refract::relay {
 
 // Turns a user's host and port into an open socket: resolves the name, drops the addresses that
-// the policy forbids, and tries the rest, each a little after the last.
+// the policy forbids, and tries the rest, each a little after the last (RFC 8305).
+//
+// A site sees another address of ours in the other family, and may tie a login to the first. So
+// unlike in that RFC, the other family waits out one lost SYN. IPv4 is first, unless it has lately
+// failed for this host and port.
 class Dialer final : private Lookup::Listener, private Timed {
  public:
   enum class State : uint8_t {
@@ -69,18 +74,39 @@ class Dialer final : private Lookup::Listener, private Timed {
  private:
   struct Attempt {
     std::unique_ptr<Socket> socket;
-    Way way;
+    IpAddress address;
     Instant started;
+  };
+
+  // Asks again for IPv6 addresses that the first answer did not wait for, once IPv4 is in doubt.
+  struct LateIpv6 final : Lookup::Listener {
+    explicit LateIpv6(Dialer& of) : dialer(of) {}
+    void handle_addresses(std::span<const IpAddress> addresses, Instant now) override {
+      dialer.add_ipv6(addresses, now);
+    }
+    void handle_no_answer(Instant now) override { dialer.add_ipv6({}, now); }
+    [[nodiscard]] bool needs_ipv6() const override { return true; }
+
+    Dialer& dialer;
+    bool is_possible = false;
+    std::unique_ptr<Lookup> lookup;
   };
 
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
   void handle_no_answer(Instant now) override;
   void handle_shortage(Instant now) override;
+  [[nodiscard]] bool needs_ipv6() const override { return order_.first_way() == Way::kIpv6; }
   void look_up(Instant now);
   void fail_lookup(State state, Instant now);
   void handle_timer(Instant now) override;
   void choose(std::span<const IpAddress> addresses, Instant now);
+  void add_ipv6(std::span<const IpAddress> addresses, Instant now);
   void try_next(Instant now);
+  bool start(const IpAddress& address, Instant now);
+  [[nodiscard]] Instant next_start() const;
+  void note_winner(const Attempt& winner, Instant now);
+  // Under this key it is remembered that only IPv6 has answered.
+  [[nodiscard]] std::pair<std::string_view, uint16_t> site() const { return {host_, port_}; }
   void finish(State state);
 
   Egress& egress_;
@@ -89,6 +115,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   Socket::Listener& listener_;
   State state_ = State::kDialing;
   bool lacked_port_ = false;
+  bool has_tried_ipv4_ = false;
   bool may_ask_again_ = false;
   bool may_connect_again_ = true;
   bool was_refused_in_own_way_ = false;
@@ -100,9 +127,10 @@ class Dialer final : private Lookup::Listener, private Timed {
   Instant resolved_at_ = Instant::min();
   Instant unanswered_at_ = Instant::min();
   std::unique_ptr<Lookup> lookup_;
-  // Last first.
+  LateIpv6 late_ipv6_{*this};
   std::vector<IpAddress> chosen_;
-  std::vector<IpAddress> untried_;
+  DialOrder order_;
+  Instant other_family_at_;
   std::vector<Attempt> attempts_;
   Instant tried_at_ = kNever;
   Instant last_started_;

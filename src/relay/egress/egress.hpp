@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "relay/egress/recent_failures.hpp"
 #include "relay/egress/spare_sockets.hpp"
 #include "tunnel/connection.hpp"
 #include "tunnel/exit_key.hpp"
@@ -72,9 +73,13 @@ class Lookup {
     virtual void handle_no_answer(Instant now) = 0;
     // The relay lacked the means to ask.
     virtual void handle_shortage(Instant now) { handle_no_answer(now); }
+    // Otherwise IPv4 addresses hardly wait for those of IPv6.
+    [[nodiscard]] virtual bool needs_ipv6() const { return false; }
   };
 
   virtual ~Lookup() = default;
+  // Its answer was given while the other family's was still awaited.
+  [[nodiscard]] virtual bool is_partial() const { return false; }
 };
 
 class Egress {
@@ -104,9 +109,11 @@ class Egress {
   }
 
   SpareSockets& spare_sockets() { return spare_sockets_; }
+  RecentFailures& failures() { return failures_; }
 
  private:
   SpareSockets spare_sockets_;
+  RecentFailures failures_;
 };
 
 }  // namespace refract::relay

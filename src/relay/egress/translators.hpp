@@ -18,6 +18,7 @@ class Translators final : private Lookup::Listener {
  private:
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
   void handle_no_answer(Instant now) override;
+  [[nodiscard]] bool needs_ipv6() const override { return true; }
 
   // The oldest first.
   std::vector<Prefix> prefixes_;
