@@ -29,8 +29,6 @@ class FakeEgress final : public Egress {
     bool got_fin = false;
     bool closed_cleanly = false;
     bool answers_keep_alives = false;
-    bool is_seldom_asked = false;
-    bool lacks_only_the_fin = false;
 
     [[nodiscard]] bool got_reset() const { return listener == nullptr && !closed_cleanly; }
     void become(Socket::State next, Instant now) {
@@ -154,8 +152,6 @@ class FakeEgress final : public Egress {
     [[nodiscard]] size_t backlog() const override { return peer.unread.size(); }
 
     void widen_for(size_t rate) override { peer.rate = std::max(peer.rate, rate); }
-    [[nodiscard]] bool is_seldom_asked() const override { return peer.is_seldom_asked; }
-    [[nodiscard]] bool lacks_only_the_fin() const override { return peer.lacks_only_the_fin; }
     std::optional<Instant> ask_for_life(Instant now) override {
       return peer.answers_keep_alives ? std::optional(now) : std::nullopt;
     }

@@ -39,10 +39,6 @@ class Socket : public virtual tunnel::Connection {
   // From now on, asks the destination's TCP for a sign of life after every 10 s of quiet. Returns
   // when it last gave one, if that was since the last call.
   virtual std::optional<Instant> ask_for_life(Instant /*now*/) { return std::nullopt; }
-  // Its window is shut, so TCP asks it only every minute or two, and it has not failed twice.
-  [[nodiscard]] virtual bool is_seldom_asked() const { return false; }
-  // It has acknowledged all but our FIN.
-  [[nodiscard]] virtual bool lacks_only_the_fin() const { return false; }
 };
 
 // A UDP socket with a port of its own.
