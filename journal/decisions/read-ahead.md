@@ -54,6 +54,9 @@ In 180 s the five got 48 and 38 MB before, and 29 and 41 after; the links ran la
 | 100 ms | 1.78 to 1.85 s; **2.02 to 2.16** | 44 to 47; 45 to 46 |
 | 280 ms | 3.59 to 4.21 s; 3.71 to 4.65 | 44 to 46; 47 |
 
+**A worse result, not traced.** On surveyed sites the five downloads got 23.5 MB in 180 s, beside 28.6 MB for the old programs, whose server had given up all five. Another run got 21.5 MB. The new programs had other changes too.
+The first suspect is the second rule: at 25 KB a second a stream keeps its first 2 MB in sight, and a large backlog makes the client start too many visits, as it did above.
+
 A stream that was once fast and far keeps its large buffers, so a seek after the link has slowed waits behind them.
 
 **Tests.** `StuckStreams.TheRelayReadsAheadOnlyAsFarAsTheLinkIsFast`, `.SlowDownloadsAreReadWithoutAPause`, `Download.*` and `TcpSocketTest.ItsWindowStaysNarrow*`.
