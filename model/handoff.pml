@@ -3,13 +3,16 @@
 
 #include "rules.pml"
 #include "state.pml"
+#include "warden_rules.pml"
 #include "tap.pml"
 
 #define answered(t) \
   (watch_answer[t] == EARLY || (!with(WATCH_FIRST) && watch_answer[t] == LATE) || \
    (!with(EVERY_TAP) && watch_answer[t] == 0))
-#define is_wiped(t) taps[t].wiped
-#define may_testify(t) (!alone && (!taps[t].wiped || !with(READY_WITNESS)))
+#define may_testify(t) (!alone && is_vouched(t) && (!taps[t].wiped || !with(READY_WITNESS)))
+#define is_sound_witness(t) (!alone && is_vouched(t) && !taps[t].wiped)
+#define lacks_witness(t) \
+  (taps[t].wiped && !is_sound_witness((t + 1) % TAPS) && !is_sound_witness((t + 2) % TAPS))
 #define gates (gate_answer[0] + gate_answer[1] + gate_answer[2])
 #define first_gate (gate_answer[0] -> 0 : 1)
 #define has_followed(packet) (taps[first_gate].passed_to == packet)
@@ -32,13 +35,17 @@
   (!with(UNHEARD_WIN) || (succeeded && (has_second_tap || !with(KEEPS_QUIET))))
 #define is_quiet(t) (knows_the_end(t) && !taps[t].wiped)
 
-/* Answers that the relay has acted on are cleared, so that they do not tell states apart. */
-inline move_on(next) {
-  relay = next;
-  claim_answer = 0;
+/* Answers that no longer matter are cleared, so that they do not tell states apart. */
+inline clear_answers() {
   spread_is_over = false;
   watch_answer[0] = 0; watch_answer[1] = 0; watch_answer[2] = 0;
   gate_answer[0] = false; gate_answer[1] = false; gate_answer[2] = false
+}
+
+inline move_on(next) {
+  relay = next;
+  claim_answer = 0;
+  clear_answers()
 }
 
 inline give_up() {
@@ -54,7 +61,8 @@ end:
   :: atomic { finished && !offered -> offered = true; if :: offer_is_genuine = true :: skip fi }
   :: atomic {
       /* The decoy sends its next packet, or its last one again. The count is bounded. */
-      decoy_alive && finished && unflushed == 0 && stray == 0 && taps[route].passed < MOST_PASSED ->
+      decoy_alive && finished && unflushed == 0 && stray == 0 && taps[route].passed < MOST_PASSED &&
+      !is_untapped(route) ->
       if
       :: !handed_off && decoy_sent < (offered -> ANSWER : TICKET) -> decoy_sent++
       :: decoy_sent > 0
@@ -77,10 +85,12 @@ end:
       assert(!handed_off || (with(BY_SEQUENCE) && unflushed <= followed_to)); /* P1 */
       unflushed = 0
     }
-  :: atomic { may_reroute -> may_reroute = false; if :: route = 0 :: route = 1 :: route = 2 fi }
+  :: d_step { may_reroute && carries(0) -> may_reroute = false; route = 0 }
+  :: d_step { may_reroute && carries(1) -> may_reroute = false; route = 1 }
+  :: d_step { may_reroute && carries(2) -> may_reroute = false; route = 2 }
   :: d_step {
       /* A client that missed the end tries again. Any tap with an entry resets it. */
-      drained && handed_off && !client_was_reset && !taps[route].wiped ->
+      drained && handed_off && !client_was_reset && !taps[route].wiped && !is_untapped(route) ->
       assert(taps[route].phase == CLOSED); /* P1: the decoy would answer with a reset */
       client_was_reset = true
     }
@@ -120,7 +130,7 @@ end:
   :: d_step { relay == CLAIMING && !with(PATIENCE) -> give_up() }
   :: d_step { relay == CLAIMING && !with(NO_GUESSING) -> close_sent[1] = true; move_on(DONE) }
   :: d_step { relay == OWNING -> handle_emit(1) }
-  :: d_step { relay == OWNING -> close_sent[1] = true; move_on(DONE) }
+  :: d_step { may_end && relay == OWNING -> close_sent[1] = true; move_on(DONE) }
   :: d_step {
       /* It dies. Whatever it has sent is lost with it, or has arrived. */
       (relay == CLAIMING || remembers[1]) && may_lose ->
@@ -200,7 +210,7 @@ end:
   :: d_step { taps[t].wiped && may_testify((t + 2) % TAPS) -> trust_witness(t, (t + 2) % TAPS) }
   :: d_step {
       /* With no witness, the relays tell it. If that is not enough, it waits out the flow. */
-      all_taps(is_wiped) && (!has_restarted || !with(TENURE)) ->
+      lacks_witness(t) && (!has_restarted || !with(TENURE)) ->
       take_notice_of(t, 1);
       take_notice_of(t, 2);
       if
@@ -211,7 +221,8 @@ end:
     }
   :: d_step {
       /* The flow is an orphan for too long, and a relay resets the client through this tap. */
-      t != gate && taps[t].phase == OWNED && !taps[t].wiped && !remembers[1] && !succeeded ->
+      may_end && t != gate && taps[t].phase == OWNED && !taps[t].wiped && !remembers[1] &&
+      !succeeded ->
       taps[t].phase = CLOSED;
       reset_as_orphan = true
     }
@@ -223,7 +234,7 @@ end:
     }
   :: d_step {
       /* Or through the gate, which may do so at any time. */
-      t == gate && taps[t].phase == OWNED && !taps[t].wiped &&
+      may_end && t == gate && taps[t].phase == OWNED && !taps[t].wiped &&
       (taps[t].used || !with(NO_LONE_RESET)) ->
       acted = true;
       taps[t].used = true;
@@ -251,7 +262,7 @@ end:
 }
 
 proctype Time() {
-  claims_over = true;
+  d_step { claims_over = true; clear_answers() };
 end:
   d_step {
     /* Requests are repeated until every tap has the last of them, and then they die out. */
@@ -266,6 +277,12 @@ end:
   }
 }
 
+#ifdef WARDEN
+#include "warden.pml"
+#else
+#define start_wardens() skip
+#endif
+
 init {
   atomic {
     /* The SYN-ACK crossed the only tap, or one of three; or was sent again and crossed a second;
@@ -277,10 +294,14 @@ init {
     :: skip
     fi;
     watch_sent = true;
-    run Connection(); run Relay(); run Successor(); run Time();
+    run Connection(); run Relay();
+    if
+    :: may_end -> run Successor(); run Time()
+    :: else
+    fi;
     run Backplane(0); run Lifetime(0);
     if
-    :: !alone -> run Backplane(1); run Backplane(2); run Lifetime(1); run Lifetime(2)
+    :: !alone -> run Backplane(1); run Backplane(2); run Lifetime(1); run Lifetime(2); start_wardens()
     :: else
     fi
   }

@@ -55,6 +55,7 @@ bool spread_is_over; /* kWatchSpread has surely passed since a tap stored the wa
 #define OWNING 2
 #define DONE 3
 byte relay;
+#define may_yet_claim (relay == FOLLOWING && !claims_over)
 /* By epoch: it has won, is alive, and will tell a wiped tap. */
 bool remembers[3];
 bool has_restarted; /* a relay has lost its memory */
@@ -79,6 +80,12 @@ bool may_lose_reset = true;
 #define LOSSES 2
 #endif
 byte losses = LOSSES; /* of a tap's or a relay's memory */
+/* With -DBRIEF no flow ends, expires or has a successor, and the search is far shorter. */
+#ifdef BRIEF
+#define may_end false
+#else
+#define may_end true
+#endif
 
 /* The record that the assertions judge. */
 bool handed_off; /* false again if the grant dies unused */

@@ -73,7 +73,7 @@ inline handle_watch(t) {
     taps[t].phase = WATCHED;
     taps[t].is_gate = taps[t].saw_syn_ack;
     if
-    :: relay == FOLLOWING ->
+    :: may_yet_claim ->
       watch_answer[t] = (finished || (spread_is_over && with(WATCH_SPREAD)) -> LATE : EARLY);
       gate_answer[t] = taps[t].is_gate
     :: else
@@ -150,7 +150,8 @@ inline take_copies(t) {
 /* The other tap and the relays may be missing. */
 inline trust_witness(t, witness) {
   spread_is_over =
-    spread_is_over || (watch_answer[t] != 0 && taps[t].phase == NONE && with(WITNESS_WAITS));
+    spread_is_over ||
+    (watch_answer[t] != 0 && taps[t].phase == NONE && with(WITNESS_WAITS) && waits_for(t));
   if
   :: with(CATCH_UP) -> take_copy(t, witness)
   :: else

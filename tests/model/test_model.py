@@ -13,6 +13,9 @@ MODELS = {
     "rules": ["handoff.pml"],
     "early_takeover": ["early_takeover.pml"],
 }
+# The bounds within which each of the warden's safeguards is first missed, if not the least.
+WARDENS_BOUNDS = {"VOUCHED": ["-DLOSSES=1"], "READS_ROUTER": ["-DLOSSES=1"],
+                  "OWNS_UP": ["-DLOSSES=1"], "SPARE": ["-DLOSSES=0", "-DLINKS=7"]}
 
 
 def safeguards(model: str) -> dict[str, str]:
@@ -21,10 +24,11 @@ def safeguards(model: str) -> dict[str, str]:
     return dict(re.findall(r"^#define (\w+) (\d+)", head, re.M))
 
 
-def search(folder: Path, model: str, without: str, *defines: str, depth: int = 500_000) -> str:
+def search(folder: Path, model: str, without: str, *defines: str, depth: int = 500_000,
+           flags: tuple[str, ...] = ("-DCOLLAPSE",)) -> str:
     shutil.copytree(MODEL, folder, dirs_exist_ok=True)
     for command in (["spin", f"-DWITHOUT={without}", *defines, "-a", *MODELS[model]],
-                    ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-opan", "pan.c"]):
+                    ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", *flags, "-opan", "pan.c"]):
         subprocess.run(command, cwd=folder, check=True)
     return subprocess.check_output(["./pan", "-E", "-w24", f"-m{depth}"], cwd=folder, text=True)
 
@@ -60,3 +64,18 @@ def test_every_rule_has_a_switch() -> None:
 def test_leaving_out_a_safeguard_breaks_a_promise(tmp_path: Path, model: str,
                                                   safeguard: str) -> None:
     assert re.search(r"pan:1: assertion violated", search(tmp_path, model, safeguard))
+
+
+def test_no_order_of_events_breaks_a_promise_beside_a_warden(tmp_path: Path) -> None:
+    """`./run bench warden_model` adds losses of memory, and the gate's link."""
+    assert_proved(search(tmp_path, "rules", "0", "-DWARDEN", "-DLOSSES=0",
+                         flags=("-O2", "-DHC4")))
+
+
+@pytest.mark.parametrize("safeguard", safeguards("warden_rules"))
+def test_leaving_out_a_wardens_safeguard_breaks_a_promise(tmp_path: Path, safeguard: str) -> None:
+    """Breadth first, since each takes few steps to go wrong."""
+    bounds = WARDENS_BOUNDS.get(safeguard, ["-DLOSSES=0"])
+    report = search(tmp_path, "rules", safeguard, "-DWARDEN", "-DBRIEF", *bounds,
+                    flags=("-DBFS", "-DHC4"))
+    assert re.search(r"pan:1: assertion violated", report)
