@@ -47,7 +47,7 @@ A bypass switch fails open, a standby doubles the taps and can be lost too, and 
 | No loss of memory (the tests) | 7.7 million | No error |
 | One loss | 75 million | No error |
 | Two losses, with `-DBRIEF`: no flow ends or has a successor | 59 million | No error |
-| Two losses, whole | Stopped at 248 million | **Not searched to the end.** No error so far |
+| Two losses, whole | 265 million | No error, in 33 minutes and 12 GB |
 | The gate's own link; no loss | 5.3 million | No error |
 | Two links, with `-DLINKS=6 -DBRIEF`; no loss | Stopped at 117 million | **Not searched to the end.** No error so far |
 
