@@ -187,6 +187,35 @@ TEST_F(DistancesTest, AFlowThatMetAQueueStartsAtItsOwnTripAboveItsRoutesDistance
   EXPECT_EQ(played.round_trip() + played.jitter, 22ms);
 }
 
+TEST(FirstTrips, OnlyThoseThatTheNetworkAloneHasTimedShowAQueue) {
+  const auto show = [](FirstTrips trips) { return trips.show_a_queue(300us); };
+  EXPECT_TRUE(show({.syn = 20ms, .hello = 30ms, .is_pair = true, .is_hello_prompt = true}));
+  EXPECT_FALSE(show({.syn = 20ms, .hello = 30ms, .is_pair = true})) << "the server may be slow";
+  EXPECT_FALSE(show({.syn = 30ms, .hello = 20ms})) << "the SYN-ACK may answer a later SYN";
+}
+
+TEST(FirstTrips, NoneIsPlayedThatIsShorterThanOurOwnWayToTheGate) {
+  const FirstTrips trips{.syn = 2ms, .hello = 2ms, .is_pair = true};
+  EXPECT_FALSE(trips.fit({.delay = 7ms, .to_gate = 3ms}));
+}
+
+TEST_F(DistancesTest, AQueueOnTheLongerOfTwoPathsNeverDrainsIntoTheShorter) {
+  for (int i = 0; i < 100; ++i) {
+    const Duration least = i % 3 == 2 ? 30ms : 10ms;
+    const Duration syn = trip(least, 300us);
+    play(syn, trip(least, 300us));
+  }
+  EXPECT_NEAR(play(38ms, 34ms).value().delay / 1.0us, 30'000, 200);
+  EXPECT_NEAR(play(18ms, 14ms).value().delay / 1.0us, 10'000, 200);
+}
+
+TEST_F(DistancesTest, NorDoesOneOnALongerPathThatFewFlowsHaveTaken) {
+  feed(100, 10ms, 300us);
+  feed(3, 30ms, 300us);
+  const Duration least = play(38ms, 34ms).value().delay;
+  KNOWN_BUG(3491, { EXPECT_GT(least, 29ms); });
+}
+
 TEST_F(DistancesTest, OneShortTripMayBeACopysAndShortensNoWay) {
   feed(100, 10ms, 300us);
   EXPECT_GT(play(10300us, 8ms).value().delay, 9800us);

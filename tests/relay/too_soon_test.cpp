@@ -57,6 +57,21 @@ struct TooSoon : testing::Test {
     return round<std::chrono::milliseconds>(rig.now - start);
   }
 
+  // A segment behind a hole is acknowledged at once.
+  Duration time_to_answer(Conversation& talk) {
+    talk.hear(rig);
+    talk.client_packet(tcp::kAck, Bytes(10));
+    talk.from_client(Bytes(10));
+    return time_to_speak(talk, [](const tcp::Segment& answer) { return answer.sack.count > 0; });
+  }
+
+  void learn_route() {
+    for (int i = 0; i < 8; ++i) {
+      offer_with_echo(kSynStamp, 10ms);
+    }
+    rig.take<backplane::Claim>();
+  }
+
   // Nothing if the flow was left plain.
   std::optional<Duration> first_answer(Conversation& talk) {
     if (rig.take<backplane::Claim>().empty()) {
@@ -84,23 +99,55 @@ TEST_F(TooSoon, ASynAckThatEchoesAnEarlierSynGivesNoDistance) {
 
 // Its SYN waits 20 ms in a queue and its hello 8, and then other flows find the queue shorter.
 TEST_F(TooSoon, AQueuedFlowSpeedsUpWithItsRouteButNeverBeyondItsPath) {
-  // A segment behind a hole is acknowledged at once.
-  const auto time_to_answer = [&](Conversation& talk) {
-    talk.hear(rig);
-    talk.client_packet(tcp::kAck, Bytes(10));
-    talk.from_client(Bytes(10));
-    return time_to_speak(talk, [](const tcp::Segment& answer) { return answer.sack.count > 0; });
-  };
-  for (int i = 0; i < 8; ++i) {
-    offer_with_echo(kSynStamp, 10ms);
-  }
-  rig.take<backplane::Claim>();
+  learn_route();
   Conversation& queued = offer_with_echo(kSynStamp, 30ms, 18ms);
   EXPECT_EQ(first_answer(queued), 18ms);
   offer_with_echo(kSynStamp, 13ms, 13ms);
   EXPECT_EQ(time_to_answer(queued), 13ms);
   offer_with_echo(kSynStamp, 4ms, 4ms);
   EXPECT_EQ(time_to_answer(queued), 10ms);
+}
+
+TEST_F(TooSoon, ACalmFlowIsNotHeldUpByAnothersQueue) {
+  learn_route();
+  Conversation& calm = offer_with_echo(kSynStamp, 10ms);
+  EXPECT_EQ(first_answer(calm), 10ms);
+  offer_with_echo(kSynStamp, 30ms, 18ms);
+  EXPECT_EQ(time_to_answer(calm), 10ms);
+}
+
+// Neither a successor nor a tap knows what the route has shown since.
+TEST_F(TooSoon, AQueuedFlowsClaimHasItsWholeRoundTrip) {
+  learn_route();
+  const Conversation& queued = offer_with_echo(kSynStamp, 30ms, 18ms);
+  const backplane::Claim claim = rig.take<backplane::Claim>().back();
+  EXPECT_EQ(Will::open(claim.will, crypto::Envelope(kWillsKey), queued.flow).value().round_trip,
+            18ms);
+  EXPECT_GE(claim.path.round_trip * backplane::DecoyPath::kUnit, 18ms);
+}
+
+TEST_F(TooSoon, APromptHelloGivesANewRouteItsDistanceThoughItsSynMetAQueue) {
+  Conversation& talk = talks.emplace_back(rig);
+  talk.syn_lag = 20ms;
+  talk.acknowledges_hello = true;
+  talk.offer_in_time();
+  EXPECT_EQ(first_answer(talk), 10ms);
+}
+
+// The way has grown from 10 to 40 ms, which the route's samples do not show yet.
+TEST_F(TooSoon, NorWithASynAckThatMayAnswerAnEarlierSyn) {
+  learn_route();
+  Conversation& queued = offer_with_echo(kSynStamp, 45ms, 40ms);
+  EXPECT_EQ(first_answer(queued), 40ms);
+  offer_with_echo(kSynStamp - 1000, 6ms, 40ms);
+  EXPECT_EQ(time_to_answer(queued), 40ms);
+  offer([](Conversation& talk) { talk.syn_ack().time -= 34ms; }, {}, 40ms);
+  EXPECT_EQ(time_to_answer(queued), 40ms) << "without timestamps";
+}
+
+TEST_F(TooSoon, AnEchoOfAnEarlierSynDoesNotHideFromItsOwnFlowThatTheWayHasGrown) {
+  learn_route();
+  EXPECT_EQ(first_answer(offer_with_echo(kSynStamp - 1000, 6ms, 40ms)), 40ms);
 }
 
 TEST_F(TooSoon, AnEchoProvesAHandshakeThatIsQuickerThanTheHello) {

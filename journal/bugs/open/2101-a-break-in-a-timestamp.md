@@ -9,3 +9,6 @@
 **Test.** None.
 
 `taps` 736403 had three more `header_break` at 58f56b36, on shared cores. The one that was read was also a timestamp, on a first owner's packet.
+
+`absences` 198936 had one beside 1,305 handoffs, on three shared cores. The first owner, which had no scheduled fault, left the client's FIN and its three repeats unanswered for 2.4 s, and the taps were restoring its flows meanwhile.
+The break was on the first packet of the burst that followed. So there the relay had stood still for longer than the checker's 2 s. What held it, and whether the packet was stamped before that, is not known.

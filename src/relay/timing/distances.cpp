@@ -1,6 +1,7 @@
 #include "relay/timing/distances.hpp"
 
 #include <cmath>
+#include <ranges>
 
 namespace refract::relay {
 namespace {
@@ -170,7 +171,7 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Du
   if (known == routes_.end() || known->second.median.size() == 0) {
     return std::nullopt;
   }
-  const auto own = path_of(route.decoy, known->second.median, trip);
+  const auto own = path_under(route.decoy, known->second.median, trip);
   // Stalls can spoil the median of other routes, and the jitter, but they shorten no round trip. So
   // no answer comes much sooner than one that this very path has shown.
   const Duration unseen = std::max(kStrayMargin, kLoneSampleMargin / static_cast<int>(own.size()));
@@ -203,6 +204,27 @@ std::span<const Duration> Distances::path_of(const IpAddress& decoy, const Media
   // Or a trip at the edge of a path would cut off its other edge.
   near = near.empty() ? near : around(all.sorted(), middle(near), width);
   return near.size() >= kFewestOfAPath || 2 * near.size() > all.size() ? near : all.sorted();
+}
+
+// The same, but a trip that lies near no path may have met a queue on the longest one below it.
+std::span<const Duration> Distances::path_under(const IpAddress& decoy, const Median& all,
+                                                Duration trip) const {
+  const auto own = path_of(decoy, all, trip);
+  if (own.size() < all.size()) {
+    return own;
+  }
+  const Duration width = reach(decoy);
+  // Queues scatter their samples more thinly.
+  const size_t enough = std::max(kFewestOfAPath, all.size() / 8);
+  for (const Duration sample : all.sorted() | std::views::reverse) {
+    if (sample <= all.value() + width) {
+      break;
+    }
+    if (sample < trip && around(all.sorted(), sample, width).size() >= enough) {
+      return path_of(decoy, all, sample);
+    }
+  }
+  return own;
 }
 
 // How far two round trips of one path lie apart at most.

@@ -69,7 +69,8 @@ struct FirstTrips {
   // Nothing before the decoy has acknowledged some of the hello.
   static std::optional<FirstTrips> of(const tcp::Trace& trace);
   [[nodiscard]] bool allow(Duration round_trip) const;
-  [[nodiscard]] Duration quicker() const { return std::min(syn, hello); }
+  // A SYN-ACK that answers another SYN shows no trip.
+  [[nodiscard]] Duration quicker() const { return is_pair == false ? hello : std::min(syn, hello); }
   // This flow's distance, from that of the known path nearest to it. Where its trips contradict
   // that path, they decide. Nothing if they are too long or too short to be played.
   [[nodiscard]] std::optional<tcp::Distance> fit(tcp::Distance distance) const;
@@ -111,6 +112,8 @@ class Distances {
   RoundTrips& round_trips_of(const Route& route);
   [[nodiscard]] std::span<const Duration> path_of(const IpAddress& decoy, const Median& all,
                                                   Duration trip) const;
+  [[nodiscard]] std::span<const Duration> path_under(const IpAddress& decoy, const Median& all,
+                                                     Duration trip) const;
   [[nodiscard]] Duration reach(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter_between_flows(const IpAddress& decoy) const;
