@@ -160,10 +160,12 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
         return [Figure(f"{part}: faults set off by a step of a handoff", counts["faults_at_steps"]),
                 *_orphans(part, counts, lone=False), *_recovery(part, _samples(runs, "recoveries"))]
     if part == "crashes":
+        errors = _samples(runs, "errors_after_kill")
         return [*_orphans(part, counts, lone=True),
                 *_recovery(part, _samples(runs, "recoveries"), most=2),
+                Figure(f"{part}: streams whose relay was killed", len(errors), at_least=1),
                 Figure(f"{GOAL}{part}: longest time from a kill until a stream's error",
-                       max([0, *_samples(runs, "errors_after_kill")]), "s", at_most=5)]
+                       max([0, *errors]), "s", at_most=5)]
     if part == "absences":
         errors = _samples(runs, "errors_after_power_loss")
         return [Figure(f"{part}: flows taken from a paused relay", counts["deposed"], at_least=1),

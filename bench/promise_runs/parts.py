@@ -161,7 +161,7 @@ OVERLAPPING = "overlapping"
 PARTS = {
     OVERLAPPING: Part(_overlapping, 360, replace(_LAB, relays=8)),
     "crashes": Part(_scheduled(schedule.lone_crashes), 260, _LAB),
-    "absences": Part(_scheduled(schedule.absences), 150, _LAB),
+    "absences": Part(_scheduled(schedule.absences), 220, _LAB),
     "stalls": Part(_scheduled(schedule.stalls), 180, _LAB),
     "taps": Part(_scheduled(schedule.lone_tap_faults), 260, _LAB),
     "one-tap": Part(_scheduled(schedule.paused_clients), 60,

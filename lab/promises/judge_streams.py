@@ -163,7 +163,8 @@ def _time_error(ends: list[Row], crashes: list[Fault], verdict: Verdict) -> None
             wait = (app["end_ns"] - crash.start_ns) / 1e9
             if crash.kind == "wipe":
                 verdict.note("errors_after_power_loss", wait)
-                verdict.note("errors_after_restart", (app["end_ns"] - crash.end_ns) / 1e9)
+                # From when the schedule gives the power back, however long it then takes to serve.
+                verdict.note("errors_after_restart", wait - crash.seconds)
             else:
                 verdict.note("errors_after_kill", wait)
             return

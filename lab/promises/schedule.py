@@ -163,12 +163,13 @@ def lone_link_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
 
 def absences(plan: Plan, _seed: int, seconds: float) -> list[Fault]:
     """The relays take turns to lose power, to be paused, and to be cut off briefly and long."""
-    kinds = (("wipe", POWERLESS_SECONDS), ("pause", _ABSENCE_SECONDS), ("cut", _ABSENCE_SECONDS),
-             ("cut", POWERLESS_SECONDS))
+    # Users leave a relay that is long away, so neither long fault strikes where the last one did.
+    kinds = ((0, "wipe", POWERLESS_SECONDS), (1, "pause", _ABSENCE_SECONDS),
+             (2, "cut", _ABSENCE_SECONDS), (2, "cut", POWERLESS_SECONDS))
     relays = [relay.name for relay in plan.relays]
     return _one_by_one([Fault(0, kind, relays[(turn + index) % len(relays)], lasts)
-                        for turn in range(int(seconds)) for index, (kind, lasts) in enumerate(kinds)
-                        ], seconds, _LONE_SECONDS)
+                        for turn in range(int(seconds)) for index, kind, lasts in kinds],
+                       seconds, _LONE_SECONDS)
 
 
 def crashes_ending_with_relays(plan: Plan, seed: int, seconds: float) -> list[Fault]:

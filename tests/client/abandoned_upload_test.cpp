@@ -164,7 +164,11 @@ TEST_F(AbandonedUploads, OneOutlastsACutOfItsRelayAndSoDoesAProgramThatWaits) {
   close(left);
   uploads_[awaited].first.waits = true;
   advance(awaited);
-  world_.run(12min);
+  world_.run(5s);
+  const size_t visits = flows();
+  world_.run(9min);
+  EXPECT_LE(flows() - visits, 9min / 3s + 10) << "just enough to hear of a restart within 5 s";
+  world_.run(3min);
   EXPECT_TRUE(uploads_.contains(awaited));
   EXPECT_EQ(delivered_.size(), 100'000);
   EXPECT_EQ(ending, Ending::kFinished);

@@ -121,8 +121,8 @@ def test_no_cut_and_no_dead_uplink_may_end_a_stream(trouble, told, expected):
 ])
 def test_an_error_is_timed_from_when_the_crash_could_be_known(kind, expected):
     end, verdict = {**CUT, "end_ns": 26 * S}, Verdict()
-    judge_streams(record(apps={"client0": [end]}, origin=[end],
-                         faults=faults(f"{kind} relay0 12 20")), verdict)
+    slow_to_serve = Fault(0, kind, "relay0", 8, start_ns=12 * S, end_ns=24 * S)
+    judge_streams(record(apps={"client0": [end]}, origin=[end], faults=[slow_to_serve]), verdict)
     assert {name: times for name, times in verdict.cases.items() if "errors" in name} == expected
 
 
