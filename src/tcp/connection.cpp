@@ -5,8 +5,8 @@
 
 namespace refract::tcp {
 
-Connection::Connection(Follower&& follower, const Habits& habits, Distance distance, Host& host,
-                       crypto::Random& random)
+Connection::Connection(Follower&& follower, const Habits& habits, const Distance& distance,
+                       Host& host, crypto::Random& random)
     : distance_(distance),
       host_(host),
       random_(random),
@@ -23,8 +23,8 @@ Connection::Connection(Follower&& follower, const Habits& habits, Distance dista
 }
 
 Connection::Connection(const Endpoint& client, const Endpoint& decoy, const Legacy& legacy,
-                       const LastHeaders& last, const Habits& habits, Distance distance, Host& host,
-                       crypto::Random& random)
+                       const LastHeaders& last, const Habits& habits, const Distance& distance,
+                       Host& host, crypto::Random& random)
     : distance_(distance),
       host_(host),
       random_(random),

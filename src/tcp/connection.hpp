@@ -44,12 +44,12 @@ class Connection final : private Socket::Output {
   // Takes over after a won claim. `follower` holds every decoy segment that passed the gate, and
   // can_take_over() was true at the claim. receive() goes on after follower.client_bytes(), and
   // the first write() after follower.decoy_bytes(). The constructors make no call to the host.
-  Connection(Follower&& follower, const Habits& habits, Distance distance, Host& host,
+  Connection(Follower&& follower, const Habits& habits, const Distance& distance, Host& host,
              crypto::Random& random);
   // Succeeds a dead relay. receive() starts at `last.ack`, and the first write at `last.next_seq`.
   // Zeros stand in for the bytes that were SACKed.
   Connection(const Endpoint& client, const Endpoint& decoy, const Legacy& legacy,
-             const LastHeaders& last, const Habits& habits, Distance distance, Host& host,
+             const LastHeaders& last, const Habits& habits, const Distance& distance, Host& host,
              crypto::Random& random);
 
   // Before packets that may have waited: nothing that they draw can leave before `now`.

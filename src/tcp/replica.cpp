@@ -141,7 +141,7 @@ Instant Follower::settle_clock(const Distance& distance, uint64_t seed, Instant 
   return trace_.phase.emplace(in_phase(turn, near), seed).turn;
 }
 
-Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
+Replica::Replica(const Trace& trace, const Habits& habits, const Distance& distance,
                  crypto::Random& random, Observations* observations)
     : clock(find_clock(trace.from_decoy, trace.phase, habits, distance, birth(trace), random)),
       socket(clock, habits, origin_of(trace, distance, clock), random) {
@@ -214,7 +214,7 @@ void Replica::observe_pause(const Sighting& data, Observations& observations) {
 }
 
 Replica::Replica(const Legacy& legacy, const LastHeaders& last, bool ipv4, const Habits& habits,
-                 Distance distance, crypto::Random& random)
+                 const Distance& distance, crypto::Random& random)
     : clock(find_clock(std::array{as_sighting(last)}, last.phase, habits, distance,
                        sent_at(last.at, distance), random)),
       socket(clock, habits,

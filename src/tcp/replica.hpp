@@ -32,10 +32,10 @@ struct Observations {
 struct Replica {
   // Plays a trace into a listening socket, in the order in which the decoy saw it, up to the
   // decoy's last segment.
-  Replica(const Trace& trace, const Habits& habits, Distance distance, crypto::Random& random,
-          Observations* observations = nullptr);
+  Replica(const Trace& trace, const Habits& habits, const Distance& distance,
+          crypto::Random& random, Observations* observations = nullptr);
   Replica(const Legacy& legacy, const LastHeaders& last, bool ipv4, const Habits& habits,
-          Distance distance, crypto::Random& random);
+          const Distance& distance, crypto::Random& random);
 
   KernelClock clock;
   Socket socket;

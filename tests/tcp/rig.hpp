@@ -56,7 +56,7 @@ struct Rig {
     return made;
   }
 
-  Connection& take_over(Distance distance = {}) {
+  Connection& take_over(const Distance& distance = {}) {
     host.received = stream_bytes(0, kHello);
     host.filled = kAnswer;
     return connection.emplace(follower(), habits, distance, host, random);
