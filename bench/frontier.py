@@ -1,9 +1,9 @@
-"""Wait against cover in virtual time: for each bed and thrift, and for real browsers' pages."""
+"""Wait against cover in virtual time: for each bed and thrift."""
 
 from dataclasses import replace
 from pathlib import Path
 
-from bench import browser_traces, model
+from bench import model
 from bench.report import Figure
 from bench.users import Line, lines, overhead, quantile, seconds
 from lab import profiles
@@ -25,14 +25,10 @@ def _figures(name: str, ours: tuple[float, float], direct: tuple[float, float]) 
             Figure(f"{name}: wire per useful byte", ours[0], "", direct[0])]
 
 
-def _other_browsers(bed: str, users: list[Line]) -> list[Figure]:
-    sessions = browser_traces.sessions("test")
-    return [figure for name, tasks in (
-        ("connections kept open", [{**user, "activity": "linger"} for user in users]),
-        ("real browsers", [{**user, "activity": "replay", "pages": sessions[index % len(sessions)]}
-                           for index, user in enumerate(users)]))
-            for figure in _figures(f"{bed}, {name}", _point(tasks, scheduler="forecast"),
-                                   _point(tasks, scheduler="direct"))]
+def _lingering(bed: str, users: list[Line]) -> list[Figure]:
+    tasks = [{**user, "activity": "linger"} for user in users]
+    return _figures(f"{bed}, connections kept open", _point(tasks, scheduler="forecast"),
+                    _point(tasks, scheduler="direct"))
 
 
 def draw(beds: dict[str, Options], plot: Path) -> list[Figure]:
@@ -49,7 +45,7 @@ def draw(beds: dict[str, Options], plot: Path) -> list[Figure]:
         for thrift, point in zip(THRIFTS, points):
             axes.annotate(f" {thrift}", (point[0], point[1] / direct[1]), fontsize=8)
             figures += _figures(f"{bed}, forecast {thrift}", point, direct)
-        figures += _other_browsers(bed, users)
+        figures += _lingering(bed, users)
     axes.axvline(2, color="gray", linestyle=":")
     axes.axhline(2, color="gray", linestyle=":")
     axes.set(xlabel="wire bytes per useful byte", ylabel="median page load against direct")

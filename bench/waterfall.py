@@ -20,7 +20,8 @@ _MARKS = (("asked", "dialled", "."), ("dialled", "connected", "c"), ("connected"
 def _summary(way: str, load: Line) -> str:
     return (f"{load['page']:18} {load['browser']:8} {load['link']} {way:11} {seconds(load):6.2f} s"
             f" {load['wire'] / 1e6:5.2f} MB {load['connections']:3} connections"
-            f" {load['flows']:4} flows {load.get('error', '')}").rstrip()
+            f" {load['flows']:4} flows {load.get('stolen', 0):4.0%} stolen"
+            f" {load.get('error', '')}").rstrip()
 
 
 def _bar(request: Line, milliseconds: float) -> str:

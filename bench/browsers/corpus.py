@@ -34,7 +34,8 @@ _NAMED_BY_DOCUMENT, _BLOCKING_SCRIPTS = 0.6, 0.5
 # By extension: requests in the median page, mean kilobytes, and the share that a second page keeps.
 _KINDS = {"gif": (22, 40, 0.3), "js": (21, 22, 0.9), "css": (7, 10, 0.9), "bin": (19, 10, 0.3)}
 _SMALLEST = 100
-_FIRST_PORT = 10000
+# Above all that browsers refuse, and below those that the kernel hands out.
+_FIRST_PORT = 20000
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import json
+import os
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -68,6 +69,15 @@ async def _load(browser: Browser, folder: Path, site: Site, page: Page) -> Line:
             "requests": requests}
 
 
+def ticks() -> list[int]:
+    """Of this process's cores: all, idle, and withheld by the machine's host."""
+    mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [list(map(int, row.split()[1:9])) for row in Path("/proc/stat").read_text().splitlines()
+            if row.split()[0] in mine]
+    sums = [sum(column) for column in zip(*rows)]
+    return [sum(sums), sums[3] + sums[4], sums[7]]
+
+
 def _connections(lab: Lab, client: Host, proxied: bool) -> int:
     """Those that the browser has opened so far."""
     with lab.inside(client):
@@ -93,8 +103,10 @@ async def _walk(lab: Lab, client: Host, folder: Path, tour: Tour, proxied: bool,
             for page in site.pages:
                 marks.append(counts())
                 reading = lab.plan.random("reading", page.name).uniform(*tour.reading)
+                began, load = ticks(), await _load(browser, folder, site, page)
+                total, _, stolen = (now - then for now, then in zip(ticks(), began))
                 lines.append({"page": page.name, "cached": page.cached, "reading": reading,
-                              **await _load(browser, folder, site, page)})
+                              "stolen": stolen / max(total, 1), **load})
                 await asyncio.sleep(reading)
         marks.append(counts())
     return [{**line, **{key: after[key] - before[key] for key in before}}
@@ -103,7 +115,8 @@ async def _walk(lab: Lab, client: Host, folder: Path, tour: Tour, proxied: bool,
 
 def walk(lab: Lab, client: Host, folder: Path, tour: Tour, proxied: bool) -> list[Line]:
     """A page's wire bytes, flows and connections are all until the next page begins."""
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
+    # refract-browser keeps a profile in memory too. A busy disk would stall the browser's cache.
+    with tempfile.TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True) as home:
         lines = asyncio.run(_walk(lab, client, folder, tour, proxied, Path(home)))
     return [{"browser": tour.browser, "link": tour.link, "user": client.name, **line}
             for line in lines]

@@ -1,6 +1,5 @@
 """The ways to the corpus. Each has a lab of its own, in which all tours are made side by side."""
 
-import os
 import secrets
 import sys
 import time
@@ -11,7 +10,7 @@ from typing import Sequence
 
 from bench import users
 from bench.browsers import origin
-from bench.browsers.tour import Tour, walk
+from bench.browsers.tour import Tour, ticks, walk
 from bench.users import Line
 from lab import censor, links, session, station
 from lab.plan import Host, Options
@@ -34,8 +33,8 @@ def _start_shadowsocks(lab: Lab) -> None:
     lab.spawn(server, "shadowsocks", ["ss-server", "-s", server.ipv4, "-s", server.ipv6, *both])
     lab.wait_for(server, "shadowsocks", lambda: lab.listening(server, _SHADOWSOCKS_PORT))
     for client in lab.plan.clients:
-        lab.spawn(client, "shadowsocks", ["ss-local", "-l", station.PROXY_PORT, *both,
-                                          "-s", server.ipv4 if client.ipv4 else server.ipv6])
+        lab.spawn(client, "shadowsocks", ["ss-local", "-b", "127.0.0.1", "-l", station.PROXY_PORT,
+                                          "-s", server.ipv4 if client.ipv4 else server.ipv6, *both])
         lab.wait_for(client, "shadowsocks", lambda: lab.listening(client, station.PROXY_PORT))
 
 
@@ -43,15 +42,6 @@ def _settle(lab: Lab, client: Host) -> None:
     """A new client first fetches its decoys' profiles, once for good."""
     users.act(lab, client, ["download", "--bytes", 300_000])
     users.wait_for_rest(lab, client)
-
-
-def _ticks() -> list[int]:
-    """Of this process's cores: all, idle, and withheld by the machine's host."""
-    mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    rows = [list(map(int, row.split()[1:9])) for row in Path("/proc/stat").read_text().splitlines()
-            if row.split()[0] in mine]
-    sums = [sum(column) for column in zip(*rows)]
-    return [sum(sums), sums[3] + sums[4], sums[7]]
 
 
 def options(way: str, seed: int, tours: Sequence[Tour], client_flags: Sequence[str]) -> Options:
@@ -75,9 +65,9 @@ def measure(way: str, wanted: Options, folder: Path, tours: Sequence[Tour]) -> L
                 in_parallel(lambda client: _settle(lab, client), lab.plan.clients)
             elif way == "shadowsocks":
                 _start_shadowsocks(lab)
-            began, before = time.monotonic(), _ticks()
+            began, before = time.monotonic(), ticks()
             walks = in_parallel(one, range(len(tours)), threads=at_once)
-        total, idle, stolen = (after - earlier for after, earlier in zip(_ticks(), before))
+        total, idle, stolen = (after - earlier for after, earlier in zip(ticks(), before))
         late = links.counters(lab, INTERNET)["late_us_p99"]
     loads = [line for lines in walks for line in lines]
     print(f"browsers, {way}: {len(loads)} loads in {time.monotonic() - began:.0f} s on {CORES}"

@@ -32,7 +32,7 @@ User::Lines act(User user, const json& task) {
     return user.browse(task["seed"], dice, task["amount"], activity == "linger");
   }
   if (activity == "replay") {
-    return user.replay(task["pages"], dice);
+    return user.replay(task["session"]);
   }
   if (activity == "poll") {
     return user.poll(task["amount"]);

@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "browser.hpp"
+
 namespace refract::model {
 namespace {
 
@@ -103,34 +105,11 @@ User::Lines User::browse(uint64_t seed, web::Dice dice, size_t pages, bool linge
   return lines;
 }
 
-User::Lines User::replay(const nlohmann::json& pages, web::Dice dice) {
+User::Lines User::replay(const nlohmann::json& session) {
+  Browser browser(world_, dial_, session["habits"]);
   Lines lines;
-  for (const auto& rounds : pages) {
-    const Instant began = world_.now();
-    const uint64_t before = wire();
-    size_t all_up = 0;
-    size_t all_down = 0;
-    bool ok = true;
-    for (const auto& round : rounds) {
-      world_.run(1ms * round["think_ms"].get<int>());
-      for (const auto& [number, up, down] :
-           round["exchanges"].get<std::vector<std::array<size_t, 3>>>()) {
-        auto& connection = hosts_[std::to_string(number)].connection;
-        connection = connection ? connection : dial_("site" + std::to_string(number));
-        const size_t awaited = down > 0 ? 1 : 0;
-        unanswered_ += awaited;
-        connection->ask(up, down, [this, awaited] { unanswered_ -= awaited; });
-        all_up += up;
-        all_down += down;
-      }
-      ok = ok && world_.run(kTimeout, [this] { return unanswered_ == 0; });
-    }
-    lines.push_back({{"ok", ok},
-                     {"seconds", to_seconds(world_.now() - began)},
-                     {"bytes_down", all_down},
-                     {"bytes_up", all_up}});
-    world_.run(dice.seconds(5, 60));
-    lines.back()["wire"] = wire() - before;
+  for (const auto& page : session["tour"]) {
+    lines.push_back(browser.load(page));
   }
   return lines;
 }

@@ -18,8 +18,8 @@ class User {
 
   // A browser that `lingers` keeps its connections open while its user reads.
   Lines browse(uint64_t seed, web::Dice dice, size_t pages, bool lingers);
-  // A session that bench/browser_traces.py has recorded.
-  Lines replay(const nlohmann::json& pages, web::Dice dice);
+  // A real browser's habits, and the traces of the pages that it loads.
+  Lines replay(const nlohmann::json& session);
   // One small page a minute, each over a new connection.
   Lines poll(size_t pages);
   // As scp receives it: the sender stays within a window.
