@@ -21,6 +21,7 @@ std::vector<Site> sites_of(const json& task) {
     sites.push_back({to_bytes(as_bytes(io::read_file(decoy["profile"].get<std::string>()))),
                      milliseconds(decoy["round_trip_ms"]),
                      decoy["gated"] ? Site::Route::kTapped : Site::Route::kUntapped});
+    sites.back().refused = task.value("plain_share", 0.0);
   }
   return sites;
 }

@@ -385,6 +385,7 @@ void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
   outcome.ended = now;
   outcome.longest_wait = flow.longest_wait();
   outcome.last_answer = flow.last_answer();
+  outcome.was_crowded = flow.session() && flow.session()->seat.is_rationed();
   // A relay that was not asked has not been silent.
   outcome.relay_last_heard = std::max(relay_last_heard_, last_saved_);
   // In a hopeless shortage only decoys that did not work are tried, so their failures are no news.
@@ -394,7 +395,7 @@ void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
   decoys_.record(flow.decoy(), outcome);
   if (reached_decoy(outcome.progress)) {
     last_answered_ = std::max(last_answered_, flow.started());
-    if (flow.decoy().bans.note_answer(flow.started()) && planner_.avoid_bursts(now)) {
+    if (flow.decoy().bans.note_answer(flow.started()) && planner_.handle_ban(now)) {
       host_.avoids_bursts();
     }
   }
@@ -422,6 +423,14 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
   FlowOutcome outcome{progress};
   const bool had_chance = reached_decoy(progress) && session && decoy.has_worked();
   const bool blames_station = had_chance && decoys_.is_dependable(decoy);
+  // A relay that is crowded says so through the tunnel.
+  if (blames_station && !session->state.is_doubted() && !session->seat.is_rationed() &&
+      decoys_.assessment().may_be_chance(decoy.id())) {
+    outcome.by_chance = true;
+    Sessions::note_passed_tag(flow);
+    record(flow, outcome, now);
+    return;
+  }
   outcome.lost_race = had_chance && flow.started() < session->state.doubted_since();
   if (blames_station) {
     // While the relay may be dead, its flows say nothing of the station's load.

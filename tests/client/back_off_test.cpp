@@ -11,6 +11,7 @@ namespace {
 class BackOffTest : public testing::Test {
  protected:
   static constexpr size_t kPage = 1'000'000;
+  static constexpr Duration kPatience = 20s;
 
   BackOffTest() {
     world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
@@ -49,6 +50,18 @@ class BackOffTest : public testing::Test {
     return world_.dialled - before;
   }
 
+  int timeouts_of_ten() {
+    int timed_out = 0;
+    for (int page = 0; page < 10; ++page) {
+      timed_out += load(kPatience) == kPatience ? 1 : 0;
+    }
+    return timed_out;
+  }
+
+  void seat(tunnel::Seat::Size size) {
+    world_.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{size}.store());
+  }
+
   Duration usual_load() {
     Duration longest{};
     load();
@@ -83,7 +96,7 @@ TEST_F(BackOffTest, APageIsAsFastAsEverSoonAfterASurge) {
 TEST_F(BackOffTest, AUserWhoIsRefusedStartsFewerFlowsThanOneWhoIsServed) {
   usual_load();
   const size_t served = flows_while_loading(20s);
-  for (const double refused : {0.5, 0.7, 0.9, 1.0}) {
+  for (const double refused : {0.7, 0.9, 1.0}) {
     refuse(refused);
     EXPECT_LE(flows_while_loading(20s), served / 2) << refused;
     refuse(0);
@@ -92,14 +105,45 @@ TEST_F(BackOffTest, AUserWhoIsRefusedStartsFewerFlowsThanOneWhoIsServed) {
   }
 }
 
-TEST_F(BackOffTest, AnAdmittedUsersPagesLoadWhileHalfOfItsFlowsAreRefused) {
-  constexpr Duration kPatience = 20s;
+TEST_F(BackOffTest, SoDoesOneWhoseCrowdedRelayRefusesOnlyHalf) {
+  usual_load();
+  const size_t served = flows_while_loading(20s);
+  seat(tunnel::Seat::Size::kTurn);
+  const size_t served_in_a_turn = flows_while_loading(20s);
+  refuse(0.5);
+  EXPECT_LE(flows_while_loading(20s), std::min(served, served_in_a_turn) / 2);
+  refuse(0);
+  seat(tunnel::Seat::Size::kLarge);
+  flows_while_loading(10s);
+  EXPECT_GE(flows_while_loading(20s), served / 2) << "and it recovers";
+}
+
+// As when one link of a bundle of four has no tap.
+TEST_F(BackOffTest, ASteadyShareOfPlainFlowsCostsLittleMoreThanThatShare) {
+  const auto browse = [&] {
+    Duration all{};
+    for (int page = 0; page < 20; ++page, world_.run(5s)) {
+      all += load();
+    }
+    return all / 1ms;
+  };
+  usual_load();
+  const auto usual = browse();
+  refuse(7.0 / 16);
+  EXPECT_LT(browse(), usual * 16 / 9);
+}
+
+TEST_F(BackOffTest, PagesLoadWhileHalfOfTheFlowsStayPlain) {
   ASSERT_LT(usual_load(), kPatience / 10);
   refuse(0.5);
-  int timed_out = 0;
-  for (int page = 0; page < 10; ++page) {
-    timed_out += load(kPatience) == kPatience ? 1 : 0;
-  }
+  EXPECT_EQ(timeouts_of_ten(), 0);
+}
+
+TEST_F(BackOffTest, AnAdmittedUsersPagesLoadWhileACrowdedRelayRefusesHalfOfItsFlows) {
+  ASSERT_LT(usual_load(), kPatience / 10);
+  seat(tunnel::Seat::Size::kTurn);
+  refuse(0.5);
+  const int timed_out = timeouts_of_ten();
   for (const int number : {16, 1527}) {
     KNOWN_BUG(number, { EXPECT_EQ(timed_out, 0); });
   }
@@ -157,6 +201,16 @@ TEST_F(Bursts, TheFirstPageDrawsNoBan) {
   world_.sites[0].bans_bursts = true;
   load(10s);
   KNOWN_BUG(929, { EXPECT_EQ(bans(), 0); });
+}
+
+TEST_F(Bursts, ADecoysRebootIsNoBan) {
+  browse(20s);
+  ASSERT_TRUE(opens_with_a_burst());
+  world_.sites[0].route = Site::Route::kSilent;
+  browse(25s);
+  world_.sites[0].route = Site::Route::kTapped;
+  browse(2min);
+  EXPECT_TRUE(opens_with_a_burst());
 }
 
 TEST_F(Bursts, AnOutageOrABlockThatBeginsAtOneIsNoBan) {

@@ -371,14 +371,8 @@ TEST(Client, AnUnansweredSynDoesNotKeepLaterFlowsFromItsAddress) {
 
 struct AnyUser : ClientTest, testing::WithParamInterface<uint64_t> {
   AnyUser() : ClientTest({}, sites(), GetParam()) {}
-};
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AnyUser, testing::Range<uint64_t>(1, 13));
-
-TEST_P(AnyUser, RefusalsMakeItStartFewerFlowsAndNotMore) {
-  const StreamId id = open();
-  ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
-  const auto flows_while_busy = [&](double refused) {
+  size_t flows_while_busy(StreamId id, double refused) {
     for (Site& each : world_.sites) {
       each.refused = refused;
     }
@@ -388,13 +382,36 @@ TEST_P(AnyUser, RefusalsMakeItStartFewerFlowsAndNotMore) {
       world_.run(1s);
     }
     return flows() - before;
-  };
-  const size_t usual = flows_while_busy(0);
-  EXPECT_LE(flows_while_busy(0.3), usual);
-  EXPECT_LE(flows_while_busy(0.6), usual / 3);
-  EXPECT_LE(flows_while_busy(0.8), 25);
-  flows_while_busy(0);
-  EXPECT_GT(flows_while_busy(0), usual / 2) << "and it recovers";
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyUser, testing::Range<uint64_t>(1, 13));
+
+TEST_P(AnyUser, ACrowdedRelaysRefusalsMakeItStartFewerFlowsAndNotMore) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
+  const size_t usual = flows_while_busy(id, 0);
+  world_.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{tunnel::Seat::Size::kTurn}.store());
+  EXPECT_LE(flows_while_busy(id, 0.3), usual);
+  EXPECT_LE(flows_while_busy(id, 0.6), usual / 3);
+  const size_t at_first = flows_while_busy(id, 0.8);
+  EXPECT_LE(at_first + flows_while_busy(id, 0.8), 2 * 25);
+  world_.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{}.store());
+  flows_while_busy(id, 0);
+  EXPECT_GT(flows_while_busy(id, 0), usual / 2) << "and it recovers";
+  EXPECT_EQ(programs_[id].ending, std::nullopt);
+}
+
+TEST_P(AnyUser, ItMakesUpForAFewPlainFlowsAndBacksOffFromMany) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
+  const size_t usual = flows_while_busy(id, 0);
+  EXPECT_LE(flows_while_busy(id, 0.3), usual * 3 / 2);
+  EXPECT_LE(flows_while_busy(id, 0.6), usual * 3 / 2);
+  EXPECT_LE(flows_while_busy(id, 0.8), usual / 2);
+  EXPECT_LE(flows_while_busy(id, 0.8), usual / 6);
+  flows_while_busy(id, 0);
+  EXPECT_GT(flows_while_busy(id, 0), usual / 2) << "and it recovers";
   EXPECT_EQ(programs_[id].ending, std::nullopt);
 }
 

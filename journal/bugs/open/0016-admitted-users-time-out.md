@@ -23,6 +23,9 @@ A page takes 20 to 50 flows there, so at the allowed rate the slowest need about
 
 **Since then** [seats](../../decisions/seats.md) have replaced the limit of four flows, so that an overloaded shard seldom refuses an admitted user's flow. The test still fails: its relay refuses flows and tells of no seat, as one does that is very late, or whose `max_flows` is less than one page takes.
 
+**Mended in part.** A [steady share of plain flows](../../decisions/plain-by-chance.md) no longer makes a client back off, so that test passes, as `PagesLoadWhileHalfOfTheFlowsStayPlain`.
+What is left is a relay that says that it is crowded and still refuses half of a turn's flows. `AnAdmittedUsersPagesLoadWhileACrowdedRelayRefusesHalfOfItsFlows` is now the expected failure.
+
 **In the whole fleet** it is now the main cause of failed pages ([design load](../../runs/design-load.md)). There flows are refused because a queue has lengthened their way to the decoy, which no seat follows.
 
 **The lead, tried.** Today nine of the test's ten pages miss 20 s. While the pause was over 90 ms, the scheduler was made to favour large visits, with a surcharge of 3 or 10 and little thrift: six missed.

@@ -160,14 +160,14 @@ bool Flows::expects_greeting(Instant now) const {
       flows_, [&](const auto& entry) { return entry.second->expects_greeting(now); });
 }
 
-Supply Flows::supply_of(const Session& session, Instant now) const {
+Supply Flows::supply_of(const Session& session, float plain_share, Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
     if (flow->session().get() == &session && flow->useful(now) && flow->decoy().is_counted_on()) {
       Forecast room;
       flow->project(now, room);
       room.slow_to(flow->decoy().rate());
-      supply.room.add(room);
+      supply.room.add(room, flow->undecided() ? 1 - plain_share : 1);
       supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
       supply.speaking |= flow->proved();
     }

@@ -48,7 +48,8 @@ class Flows {
   [[nodiscard]] bool gets_on_slowly() const;
   // A flow that asks for a new tunnel has connected, and its answer is not yet due.
   [[nodiscard]] bool expects_greeting(Instant now) const;
-  [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
+  // Flows that are undecided count less `plain_share` of their room.
+  [[nodiscard]] Supply supply_of(const Session& session, float plain_share, Instant now) const;
   // The share of the link's next half second that they will fill.
   struct Shares {
     float up;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <cmath>
+
 #include "client/planning/forecast.hpp"
 
 namespace refract::client {
@@ -31,6 +33,15 @@ constexpr float kRelief = 0.02F;
 constexpr Duration kHold = 4s;
 constexpr Duration kHalfLife = 500ms;
 static_assert(kHold > kLeastPause * (1 << static_cast<int>(kMostPauseDoublings)));
+
+// The share of plain flows is that of about so many flows, and begins as if so many had been taken.
+constexpr float kShareMemory = 100;
+constexpr float kTakenAtFirst = 6;
+// A run of plain flows is put down to chance if at least this share of runs would be as long.
+constexpr float kLeastChance = 0.04F;
+// A station that leaves more plain is taken to be refusing flows, whatever its relays say. So
+// replacing plain flows can little more than double its load.
+constexpr float kMostPlainShare = 0.55F;
 
 // This many flows in a row fail before the user is told.
 constexpr unsigned kFailuresToReport = 4;
@@ -136,7 +147,7 @@ void find_station_outages(const Entries& log, Blame& blame, Assessment& result) 
       blame.general_from = SIZE_MAX;
     } else if (flow != nullptr && streak.began_in_outage(*flow)) {
       stands[place] = false;
-    } else if (flow != nullptr) {
+    } else if (flow != nullptr && !flow->by_chance) {
       const bool is_deaf =
           std::max(streak.since(), flow->relay_last_heard) < flow->ended - kLongestQuiet;
       streak.add(place, *flow, std::exchange(works[flow->decoy], false) || is_deaf);
@@ -180,6 +191,7 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
     const auto is_new = [&](Instant& last) {
       return flow->started >= last && (last = flow->ended, true);
     };
+    standing.plain_by_chance += flow->by_chance ? 1 : 0;
     if ((is_takeover(flow) || flow->lost_race) && is_new(counted.race)) {
       standing.win_rate += kLatestRace * ((flow->lost_race ? 0.0F : 1.0F) - standing.win_rate);
     }
@@ -195,6 +207,29 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
           std::max(standing.rests_until, flow->ended + rest_after(*flow, failures));
     }
   }
+}
+
+// Plain flows count once their decoy has been taken over again. Otherwise a lost route or a relay's
+// crash would seem more and more like chance.
+void find_plain_share(const Entries& log, Assessment& result) {
+  float taken = kTakenAtFirst;
+  float plain = 0;
+  absl::flat_hash_map<DecoyId, float> runs;
+  for (const OutcomeLog::Entry& entry : log) {
+    const auto* flow = std::get_if<FlowOutcome>(&entry);
+    if (is_takeover(flow)) {
+      const float run = std::exchange(runs[flow->decoy], 0);
+      const float kept = std::exp(-(run + 1) / kShareMemory);
+      plain = kept * plain + run;
+      taken = kept * taken + 1;
+      result.plain_in_a_row = 0;
+    } else if (flow != nullptr && (flow->refused || flow->by_chance)) {
+      runs[flow->decoy] += flow->was_crowded ? 0 : 1;
+      ++result.plain_in_a_row;
+    }
+  }
+  const float share = plain / (plain + taken);
+  result.plain_share = share <= kMostPlainShare ? share : 0;
 }
 
 float doublings_at(const Assessment& result, Instant now) {
@@ -299,7 +334,7 @@ void find_reach(const Entries& log, const Blame& blame, Assessment& result) {
   };
   for (size_t place = first; place < log.size(); ++place) {
     const auto* flow = std::get_if<FlowOutcome>(&log[place]);
-    if (flow == nullptr) {
+    if (flow == nullptr || flow->by_chance) {
       continue;
     }
     if (flow->progress == Progress::kUnreachable) {
@@ -331,6 +366,11 @@ Standing Assessment::standing_of(DecoyId decoy) const {
   return found == decoys.end() ? Standing() : found->second;
 }
 
+bool Assessment::may_be_chance(DecoyId decoy) const {
+  const unsigned run = std::max(plain_in_a_row, standing_of(decoy).plain_by_chance) + 1;
+  return std::pow(plain_share, static_cast<float>(run)) >= kLeastChance;
+}
+
 Duration Assessment::pause(Instant now) const {
   return kLeastPause * (1 << static_cast<int>(doublings_at(*this, now)));
 }
@@ -342,6 +382,7 @@ Assessment assess(const OutcomeLog& log) {
   find_network_outages(entries, blame, result);
   find_station_outages(entries, blame, result);
   rate_decoys(entries, blame, result);
+  find_plain_share(entries, result);
   set_pace(entries, result);
   find_reach(entries, blame, result);
   return result;

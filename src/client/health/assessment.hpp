@@ -33,6 +33,8 @@ struct Standing {
   // Of its latest flows. One that lies near its gate often answers before a relay can claim.
   float win_rate = 1;
   Instant last_takeover = Instant::min();
+  // Since then.
+  unsigned plain_by_chance = 0;
 
   [[nodiscard]] bool has_failed() const { return plain_flows + failed_handshakes > 0; }
 };
@@ -47,6 +49,13 @@ struct Assessment {
   unsigned failures_in_a_row = 0;
   Instant last_takeover = Instant::min();
   Instant last_refusal = Instant::min();
+
+  // Of tunnels' latest flows, while their relays were heard and had room. Some paths leave a steady
+  // share plain, as a bundle of links does of which one has no tap. It is 0 if that would be most
+  // of them.
+  float plain_share = 0;
+  // Since the last takeover.
+  unsigned plain_in_a_row = 0;
 
   // No decoy has been heard since a handshake failed.
   bool awaits_answer = false;
@@ -65,10 +74,13 @@ struct Assessment {
   Instant held{};
 
   [[nodiscard]] Standing standing_of(DecoyId decoy) const;
+  // Whether plain_share would explain one more plain flow to that decoy. Such a flow says nothing
+  // of the decoy, of its relay's life, or of the station's load.
+  [[nodiscard]] bool may_be_chance(DecoyId decoy) const;
   // The least time between flows. A station that refuses flows is short of something, and each one
-  // that is replaced adds to its load. So each refusal doubles the pause, until the client starts
-  // fewer flows than a user who is served does. Takeovers bring it down again, and it does not
-  // outlast the refusals.
+  // that is replaced adds to its load. So each refusal beyond chance doubles the pause, until the
+  // client starts fewer flows than a user who is served does. Takeovers bring it down again, and it
+  // does not outlast the refusals.
   [[nodiscard]] Duration pause(Instant now) const;
   // That pause leaves a tunnel few flows.
   [[nodiscard]] bool backs_off(Instant now) const { return pause(now) >= 100ms; }

@@ -43,6 +43,10 @@ struct FlowOutcome {
   bool lost_race = false;
   // The same, by a decoy that does no worse than the others. So the station declined it.
   bool refused = false;
+  // In place of that: the path's steady share of plain flows explains it.
+  bool by_chance = false;
+  // Its relay had said that it is crowded.
+  bool was_crowded = false;
   Hope hope = Hope::kNone;
   Instant relay_last_heard = Instant::min();
   // The longest that its handshake waited for an answer which then came.

@@ -54,13 +54,17 @@ Duration Dispatcher::spacing(Instant now) const {
   return std::max(settings_.spacing, now < avoids_bursts_until_ ? BanWatch::kSafeSpacing : 0s);
 }
 
-bool Dispatcher::avoid_bursts(Instant now) {
+bool Dispatcher::handle_ban(Instant now) {
+  constexpr Duration kSecondBan = 1h;
   constexpr Duration kMemory = 6h;
-  return std::exchange(avoids_bursts_until_, now + kMemory) <= now;
+  const bool recurs =
+      std::exchange(last_ban_, now) > now - kSecondBan || now < avoids_bursts_until_;
+  return recurs && std::exchange(avoids_bursts_until_, now + kMemory) <= now;
 }
 
 void Dispatcher::handle_network_change() {
   search_budget_.forgive();
+  last_ban_ = Instant::min();
   avoids_bursts_until_ = {};
 }
 

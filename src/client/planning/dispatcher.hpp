@@ -40,8 +40,9 @@ class Dispatcher {
 
   // A decoy has answered a visit of that many bytes itself.
   void handle_plain_visit(float bytes, Instant now) { search_budget_.spend(bytes, now); }
-  // Until the network changes, or for some hours. False if it did so already.
-  bool avoid_bursts(Instant now);
+  // A decoy has returned from what looked like a ban. So does a reboot, so it takes a second before
+  // bursts are avoided, until the network changes or for some hours. True if that begins now.
+  bool handle_ban(Instant now);
   void handle_network_change();
 
  private:
@@ -50,6 +51,7 @@ class Dispatcher {
   IdleBudget idle_budget_;
   // Half of an hour's budget may be spent at once.
   IdleBudget search_budget_;
+  Instant last_ban_ = Instant::min();
   Instant avoids_bursts_until_{};
 };
 

@@ -80,10 +80,10 @@ float total(const Series& series, Duration until) {
   return sum;
 }
 
-void Forecast::add(const Forecast& other) {
+void Forecast::add(const Forecast& other, float times) {
   for (size_t bin = 0; bin < kBins; ++bin) {
-    up[bin] += other.up[bin];
-    down[bin] += other.down[bin];
+    up[bin] += times * other.up[bin];
+    down[bin] += times * other.down[bin];
   }
 }
 

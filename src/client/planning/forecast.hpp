@@ -33,7 +33,7 @@ struct Forecast {
   Series up{};
   Series down{};
 
-  void add(const Forecast& other);
+  void add(const Forecast& other, float times = 1);
   // Puts room downward off until a flow with that many bytes a second has brought it.
   void slow_to(float rate);
 };

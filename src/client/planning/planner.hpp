@@ -27,8 +27,8 @@ class Planner {
   void handle_unreachable(const Decoy& decoy, bool is_down, Instant now);
   // A decoy has answered a visit of that many bytes itself.
   void handle_plain_visit(float bytes, Instant now) { dispatcher_.handle_plain_visit(bytes, now); }
-  // Until the network changes, or for some hours. False if it did so already.
-  bool avoid_bursts(Instant now) { return dispatcher_.avoid_bursts(now); }
+  // As in Dispatcher.
+  bool handle_ban(Instant now) { return dispatcher_.handle_ban(now); }
   void handle_network_change(Instant now);
   // The relay of a tunnel that was given up has spoken, and so takes the client for present.
   void take_leave(const std::shared_ptr<Session>& session, Instant now) {

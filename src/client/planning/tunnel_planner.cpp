@@ -156,7 +156,10 @@ Duration TunnelPlanner::pause(Instant now) const {
 }
 
 std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
-  Turn turn{now, wants, parts_.flows.supply_of(*session_, now)};
+  // A crowded relay gets no flows to make up for those that it may refuse.
+  const float plain_share =
+      session_->seat.is_rationed() ? 0 : parts_.decoys.assessment().plain_share;
+  Turn turn{now, wants, parts_.flows.supply_of(*session_, plain_share, now)};
   const bool is_desperate = turn.supply.steady <= 0ms && now - last_started_ > 1s;
   turn.decoys = parts_.flows.playable(parts_.decoys.decoys(), is_desperate, now);
   if (session_->state.is_doubted()) {

@@ -70,7 +70,7 @@ void Sessions::handle_filler(const Flow& flow, Instant now) {
 // A relay that is gone shows as decoys that used to work and no longer do.
 void Sessions::handle_refusal(const Flow& flow, Instant now) {
   Session& session = *flow.session();
-  session.flooded |= !flow.used_token();
+  note_passed_tag(flow);
   if (session.last_heard() < flow.started() + kOnItsWay) {
     doubt(session, Sign::kRefusedFlow, now);
   }
