@@ -182,7 +182,7 @@ TEST_F(DistancesTest, AFlowThatMetAQueueStartsAtItsOwnTripAboveItsRoutesDistance
     const Duration syn = trip(10ms, 300us);
     play(syn, trip(10ms, 300us));
   }
-  const tcp::Distance played = play(30ms, 22ms).value();
+  const tcp::Distance played = play(40ms, 22ms).value();
   EXPECT_NEAR(played.delay / 1.0us, 10'000, 200);
   EXPECT_EQ(played.round_trip() + played.jitter, 22ms);
 }
@@ -206,13 +206,15 @@ TEST_F(DistancesTest, AQueueOnTheLongerOfTwoPathsNeverDrainsIntoTheShorter) {
     play(syn, trip(least, 300us));
   }
   EXPECT_NEAR(play(38ms, 34ms).value().delay / 1.0us, 30'000, 200);
+  EXPECT_NEAR(play(58ms, 34ms).value().delay / 1.0us, 30'000, 200);
   EXPECT_NEAR(play(18ms, 14ms).value().delay / 1.0us, 10'000, 200);
 }
 
 TEST_F(DistancesTest, NorDoesOneOnALongerPathThatFewFlowsHaveTaken) {
   feed(100, 10ms, 300us);
   feed(3, 30ms, 300us);
-  const Duration least = play(38ms, 34ms).value().delay;
+  EXPECT_EQ(play(38ms, 34ms).value().delay, 30ms) << "its own queue has moved by only 4 ms";
+  const Duration least = play(58ms, 34ms).value().delay;
   KNOWN_BUG(3491, { EXPECT_GT(least, 29ms); });
 }
 

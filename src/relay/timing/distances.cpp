@@ -112,6 +112,8 @@ std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
     return std::nullopt;
   }
   if (!is_nearer && show_a_queue(distance.jitter)) {
+    // The rest of the excess may be a path that is not known yet.
+    distance.delay = std::max(distance.delay, own - abs(syn - hello) - distance.to_gate);
     distance.set_queue_by(own);
   } else {
     // This may be a path of its own, on which no answer ever comes sooner.
