@@ -1,15 +1,20 @@
 """A cut of a relay's backplane resets no stream, and a loss of power does once it is known."""
 
 import random
+import re
+import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import faults, session
+import pytest
+
+from lab import faults, fleet, session
 from lab.plan import Options
+from lab.runtime import BIN, wait_until
 from lab.traffic import assets
 from lab.traffic.sites import ORIGIN
-from test_stream_ends import connect, read
+from test_stream_ends import PORT, connect, read
 
 CUT_SECONDS = 12
 BODY = random.Random(1).randbytes(400_000)
@@ -52,3 +57,23 @@ def test_an_https_post_to_a_stalled_site_outlives_a_cut_and_a_loss_of_power_is_a
         with program, site:
             faults.wipe(lab, relay_of(lab, site), down_seconds=4)
             assert read(program) == (b"", "error")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 3470: a relay that is removed while it is cut off runs on")
+def test_no_request_follows_the_error_that_a_removal_gives():
+    with session.running("removal", Options(taps=1, relays=2, clients=1)) as lab:
+        program, site = connect(lab)
+        relay = relay_of(lab, site)
+        with program, site:
+            program.sendall(POST)
+            sockets = ["ss", "-Htnoi", "dport", "=", PORT]
+            wait_until(lambda: re.search(r"(?s)persist.*backoff:[2-9]", lab.output(relay, sockets)),
+                       "the site's window to stay shut", 60)
+            faults.cut(lab, relay)
+            lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab),
+                                    "relay", "remove", relay.name])
+            if read(program) != (b"", "error"):
+                pytest.fail("the removal gave the program no error")
+            arrived = len(site.recv(len(POST), socket.MSG_PEEK))
+            assert len(read(site, arrived + 1)[0]) == arrived
