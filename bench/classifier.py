@@ -15,8 +15,9 @@ from typing import Any
 
 from bench.report import Figure, parser, report
 from lab import profiles, session
-from lab.classifier import budget, in_service, newcomers, pools, scenarios, trial, turns
+from lab.classifier import budget, builds, in_service, newcomers, pools, scenarios, trial, turns
 from lab.classifier.capture import publish
+from lab.errors import LabError
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
 from lab.runtime import RELAY_CORES, ROOT, Lab, lab_name
 
@@ -27,10 +28,15 @@ TRAINING_FLOWS, TEST_FLOWS, TEST_FLOWS_PER_DECOY = 20_000, 10_000, 1000
 PAIRS, PAIRS_PER_DECOY = 18_500, 2000
 # The proxies make about so many flows for those, since half find no partner.
 FLOWS, FLOWS_PER_CLIENT_SECOND = 47_040, 1.3
-MOST_SECONDS = 900
+# A capture ends after this many times the seconds that those flows should take.
+PATIENCE = 1.2
+# As many as 32 cores can carry.
+CLIENTS = {"chromium": 24, "libcurl": 48}
 
 # Of the frames, in percent, that the link simulators may deliver over 0.5 ms late.
 MOST_OVERDUE = 1
+# Of the time of the hosts' cores, in percent. Beyond it, waits for a core raise the score.
+MOST_BUSY = 60
 SOURCE_TARGETS = {"the product": PROMISE, "plain flows": 52, "schedule alone": 53,
                   "client alone": 52, "relay alone": 57, "script alone": 52}
 # An experimental build picks its design by these bits of a visit's seed.
@@ -40,7 +46,7 @@ ARM_SHIFT = 20
 def arguments() -> argparse.Namespace:
     options = parser(__doc__)
     options.add_argument("--quick", action="store_true",
-                         help="24 clients for a minute and no controls: finds any strong tell")
+                         help="half the clients, a minute and no controls: finds strong tells")
     options.add_argument("--flows", choices=("refracted", "fallback", "orphaned"),
                          default="refracted", help="the class to judge; orphans lost their relay")
     options.add_argument("--flows-per-recording", type=float, default=3, metavar="N",
@@ -54,9 +60,9 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--seconds", type=float, help="capture no longer than this")
     options.add_argument("--routes", choices=ROUTE_MODES, default="mixed")
     options.add_argument("--decoys", default=",".join(STANDARD_DECOYS))
-    options.add_argument("--persona", choices=("libcurl", "chromium"), default="libcurl",
+    options.add_argument("--persona", choices=list(CLIENTS), default="chromium",
                          help="also the program that makes the ordinary visits")
-    options.add_argument("--clients", type=int, help="48, or 24 if quick")
+    options.add_argument("--clients", type=int, help="24 for Chromium, and 48 for libcurl")
     options.add_argument("--first-client", type=int, default=0,
                          help="for a share of the clients, if other machines record the rest")
     options.add_argument("--with", dest="shares", type=Path, nargs="*", default=[],
@@ -64,6 +70,10 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--client-flags", default="", help="for each refract-client")
     options.add_argument("--turn", action="append", default=[], metavar="FLAGS",
                          help="more of those, as one arm; each client takes the arms in turn")
+    options.add_argument("--programs", type=Path, metavar="CHECKOUT",
+                         help="judge the product that is built there, in this checkout's lab")
+    options.add_argument("--against", type=Path, metavar="CHECKOUT",
+                         help="judge that product and this one at once, each on half the cores")
     options.add_argument("--no-jitter", action="store_true")
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
                          help="where the tables, scores and plots go")
@@ -75,6 +85,9 @@ def arguments() -> argparse.Namespace:
     args = options.parse_args()
     if not args.flows_per_recording >= 1:
         options.error("--flows-per-recording must be 1 or more")
+    if args.against and (args.programs or args.profiles or args.shares):
+        options.error("--against goes with none of --programs, --profiles and --with")
+    args.clients = args.clients or CLIENTS[args.persona] // (2 if args.quick or args.against else 1)
     return args
 
 
@@ -85,8 +98,7 @@ def enough(pairs: Counter[str]) -> bool:
 def lab_options(args: argparse.Namespace) -> Options:
     # A shard has a core to itself, as in service. The scenario of dying relays counts on four.
     relays = 4 if args.flows == "orphaned" else min(RELAY_CORES, 4)
-    clients = args.clients or (24 if args.quick else 48)
-    return Options(taps=4, relays=relays, clients=clients,
+    return Options(taps=4, relays=relays, clients=args.clients,
                    first_client=args.first_client, routes=args.routes, seed=args.seed,
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
                    persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()))
@@ -107,7 +119,9 @@ def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
 
 
 def record(args: argparse.Namespace) -> None:
-    seconds = args.seconds or (60 if args.quick else 300 if args.budget else MOST_SECONDS)
+    (args.out / pools.USE_FILE).unlink(missing_ok=True)  # It is written last.
+    full_size = round(PATIENCE * FLOWS / FLOWS_PER_CLIENT_SECOND / args.clients)
+    seconds = args.seconds or (60 if args.quick else 300 if args.budget else full_size)
     options = lab_options(args)
     if not args.profiles and not args.quick:
         args.profiles = args.out / "profiles"
@@ -172,6 +186,8 @@ def lab_figures(folders: list[Path]) -> list[Figure]:
                      100 * sum(each[fabric]["overdue"] for each in shares)
                      / sum(each[fabric]["frames"] for each in shares), "%", at_most=MOST_OVERDUE)
               for fabric in shares[0]),
+            Figure("hosts' cores busy", max(json.loads((folder / trial.BUSY_FILE).read_text())
+                                            for folder in folders), "%", at_most=MOST_BUSY),
             Figure("median page", median(pages or [math.nan]), "s")]
 
 
@@ -230,8 +246,24 @@ def classify(args: argparse.Namespace) -> dict[str, Any]:
     return results
 
 
+def in_arms(args: argparse.Namespace) -> bool:
+    """Runs this benchmark again for each build, with the same seed and options."""
+    command = [sys.executable, "-m", "bench.classifier", *sys.argv[1:],
+               f"--seed={args.seed}", f"--clients={args.clients}"]
+    arms = ([builds.Arm(args.programs, args.out)] if args.programs else
+            [builds.Arm(args.against, args.out / "theirs"), builds.Arm(ROOT, args.out / "ours")])
+    passed = [] if args.only == "score" else builds.side_by_side(arms, [*command, "--only=record"])
+    if args.only != "record":
+        # One after the other, since scoring would disturb an arm that still records.
+        passed = [builds.side_by_side([arm], [*command, "--only=score"])[0] for arm in arms
+                  if (arm.out / pools.USE_FILE).exists()]
+    return len(passed) == len(arms) and all(passed)
+
+
 def main() -> bool:
     args = arguments()
+    if (args.programs or args.against) and not builds.is_arm():
+        return in_arms(args)
     if args.only != "score":
         record(args)
     folders = [args.out, *args.shares]
@@ -255,4 +287,7 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    try:
+        sys.exit(0 if main() else 1)
+    except LabError as error:
+        sys.exit(f"classifier: {error}")

@@ -131,7 +131,7 @@ def _identity(pid: int) -> str:
     return " ".join([str(pid), *process_fields(pid)[19:20]])
 
 
-def _cores_of(host: str) -> str:
+def cores_of(host: str) -> list[int]:
     """A program that a link wakes starts on that link's core, and waits there for milliseconds."""
     cores = sorted(os.sched_getaffinity(0))
     if LINK_CORES:
@@ -139,7 +139,7 @@ def _cores_of(host: str) -> str:
         is_link, is_relay = host in ("internet", "backplane"), host.startswith("relay")
         cores = (cores[-LINK_CORES:] if is_link else
                  cores[others:-LINK_CORES] if is_relay else cores[:others])
-    return ",".join(map(str, cores))
+    return cores
 
 
 def _name(host: Host | str) -> str:
@@ -169,7 +169,8 @@ class Lab:
         unset = [f"--unset={name}" for name in os.environ if name.lower().endswith("_proxy")]
         trust = [f"{name}={self.ca_file}" for name in ("SSL_CERT_FILE", "CURL_CA_BUNDLE")]
         enter = ["ip", "netns", "exec", self.namespace(host)]
-        pin = ["taskset", "--cpu-list", _cores_of(_name(host))] if self.plan.options.apart else []
+        cores = ",".join(map(str, cores_of(_name(host))))
+        pin = ["taskset", "--cpu-list", cores] if self.plan.options.apart else []
         return ["env", *unset, *trust, *pin, *enter, *map(str, argv)]
 
     def run(self, host: Host | str, argv: Argv, **options: Any) -> subprocess.CompletedProcess[Any]:

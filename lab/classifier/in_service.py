@@ -17,12 +17,13 @@ from lab.capture import Recorder
 from lab.classifier import pools, scripts, trial
 from lab.network import server_name
 from lab.plan import Options
-from lab.runtime import Lab, in_parallel
+from lab.runtime import Lab, in_parallel, wait_until
 
 _OTHER_SEED = 1_000_003
 # The earlier lab's own profiles need only keep its users going.
 _FIRST_VISITS = 120
-_TO_START_CAPTURES = 5  # seconds
+# In seconds. Some browsers are also ready before others, and so end before them.
+_TO_START_CAPTURES = 15
 _LONGEST_VISIT_AND_LEARNING_SECONDS = 120
 
 
@@ -38,10 +39,13 @@ def _record(lab: Lab, folder: Path, seconds: float) -> None:
     """Captures at both ends, so that each side's own gaps are free of the links' jitter."""
     plan = lab.plan
     visits = round((trial.WARM_UP_SECONDS + seconds) * trial.VISITS_PER_CLIENT)
+    keys = {host: folder / f"{host.name}.keys" for host in plan.clients}
     with ThreadPoolExecutor(len(plan.clients)) as threads:
         visitors = threads.map(lambda host: traffic.record_visits(
             lab, host.name, list(plan.options.decoys), visits, plan.seed,
-            folder / f"{host.name}.keys", trial.VISITS_PER_CLIENT), plan.clients)
+            keys[host], trial.VISITS_PER_CLIENT), plan.clients)
+        wait_until(lambda: all(path.exists() and path.stat().st_size for path in keys.values()),
+                   "every visitor's first handshake", trial.BROWSERS_START_SECONDS)
         # A browser that is starting is slower than it will ever be again.
         time.sleep(trial.WARM_UP_SECONDS)
         recorders = in_parallel(lambda host: Recorder(
@@ -67,8 +71,8 @@ def learn(folder: Path, options: Options, recordings: int, keep_captures: bool) 
     captures.mkdir(parents=True)
     earlier = replace(options, seed=options.seed + _OTHER_SEED, visits=_FIRST_VISITS)
     with session.running("earlier", earlier) as lab:
-        trial.start_users(
-            lab, trial.WARM_UP_SECONDS + seconds + _LONGEST_VISIT_AND_LEARNING_SECONDS)
+        trial.start_users(lab, trial.BROWSERS_START_SECONDS + trial.WARM_UP_SECONDS + seconds
+                          + _LONGEST_VISIT_AND_LEARNING_SECONDS)
         _record(lab, captures, seconds)
         keys = captures / "keys"
         keys.write_text("".join(path.read_text() for path in captures.glob("*.keys")))

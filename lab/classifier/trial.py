@@ -5,27 +5,34 @@ import math
 import sys
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 from typing import Callable
 
 from lab import capture, labels, links, station, traffic
 from lab.classifier.scenarios import rows
 from lab.plan import Host
-from lab.runtime import Lab
+from lab.runtime import Lab, cores_of
+from lab.traffic import ordinary
 from lab.wiring import BACKPLANE, INTERNET
 
-LATENESS_FILE, PAGES_FILE = "lateness.json", "pages.json"
+LATENESS_FILE, PAGES_FILE, BUSY_FILE = "lateness.json", "pages.json", "hosts-busy.json"
 USER_JOBS = ("browse", "chat", "video", "upload")
 
 # With 48 clients this keeps about ten cores busy. More would overload the lab itself.
 _USERS_PER_CLIENT = 2
 VISITS_PER_CLIENT = 1.25  # a second
 WARM_UP_SECONDS = 15
+BROWSERS_START_SECONDS = 180  # at most
 _STEP_SECONDS = 5
 
 
 def start_load(lab: Lab, seconds: float) -> None:
+    """The users begin once every visitor is under way, since browsers first open their tabs."""
     traffic.start_ordinary(lab, VISITS_PER_CLIENT * len(lab.plan.clients), lab.plan.seed)
+    for client in lab.plan.clients:
+        lab.wait_for(client, ordinary.JOB, partial(traffic.visits_made, lab, client.name),
+                     BROWSERS_START_SECONDS)
     start_users(lab, seconds)
 
 
@@ -64,6 +71,19 @@ def pairs_so_far(lab: Lab, outcome: str, since_ns: int) -> Counter[str]:
     return pairs
 
 
+def core_ticks(stat: str, cores: list[int]) -> Counter[str]:
+    """From the text of /proc/stat. Time that a hypervisor withheld is not idle."""
+    names = {f"cpu{core}" for core in cores}
+    ticks = [list(map(int, row[1:9])) for row in map(str.split, stat.splitlines())
+             if row[0] in names]
+    return Counter(all=sum(sum(row) for row in ticks),
+                   idle=sum(row[3] + row[4] for row in ticks))
+
+
+def _hosts_ticks() -> Counter[str]:
+    return core_ticks(Path("/proc/stat").read_text(), cores_of("client"))
+
+
 def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str]], bool],
            outcome: str = "refracted", wait: Callable[[float], None] = time.sleep,
            keep_capture: bool = False) -> None:
@@ -71,6 +91,7 @@ def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str
     with (capture.capturing(lab, folder, gentle=True) if keep_capture
           else capture.tabulating(lab, folder)):
         before = {fabric: links.ask(lab, fabric) for fabric in (INTERNET, BACKPLANE)}
+        ticks_before = _hosts_ticks()
         since, end = time.time_ns(), time.monotonic() + seconds
         while time.monotonic() < end:
             wait(_STEP_SECONDS)
@@ -79,6 +100,8 @@ def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str
                 print("pairs of flows:", dict(pairs), end="\r", file=sys.stderr)
             if enough(pairs):
                 break
+        ticks = _hosts_ticks() - ticks_before
+        (folder / BUSY_FILE).write_text(json.dumps(100 - 100 * ticks["idle"] / ticks["all"]))
         (folder / LATENESS_FILE).write_text(json.dumps({
             fabric: {name: links.ask(lab, fabric)[name] - counted[name]
                      for name in ("frames", "overdue", "missed")}

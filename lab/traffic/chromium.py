@@ -1,4 +1,7 @@
-"""Ordinary visits by real Chromium. The arguments after the first are those of `lab-web plan`."""
+"""Ordinary visits by real Chromium.
+
+The arguments are the issuer's file, the tabs to open beforehand, and those of `lab-web plan`.
+"""
 
 import asyncio
 import base64
@@ -24,6 +27,8 @@ _SCRIPT = Path(__file__).with_name("visit.js").read_text()
 _FLAGS = [
     "--enable-benchmarking", "--enable-net-benchmarking",  # For closeConnections().
     "--disable-web-security", "--disable-background-timer-throttling",
+    # No tab shows anything, and each would start a second renderer that it never uses.
+    "--disable-features=SpareRendererForSitePerProcess,PaintHolding",
 ]
 _MOST_TABS = 64
 _LONGEST_VISIT_SECONDS = 60
@@ -43,6 +48,10 @@ class Visitor:
         self._idle: list[Tab] = []
         self._room = asyncio.Semaphore(_MOST_TABS)
         self._resumptions_owed: Counter[str] = Counter()
+
+    async def open_tabs(self, count: int) -> None:
+        """Opening one delays other visits, which then hold their tabs longer and need yet more."""
+        self._idle += [await self._open_tab() for _ in range(count)]
 
     async def visit(self, visit: dict[str, Any]) -> None:
         line = {"decoy": visit["decoy"], "start_ns": time.time_ns()}
@@ -90,13 +99,14 @@ def trust(issuer: Path) -> str:
     return f"--ignore-certificate-errors-spki-list={base64.b64encode(digest.digest()).decode()}"
 
 
-async def main(issuer: Path, arguments: list[str]) -> None:
+async def main(issuer: Path, tabs: int, arguments: list[str]) -> None:
     plans = await asyncio.create_subprocess_exec(LAB_WEB, "plan", *arguments,
                                                  stdout=asyncio.subprocess.PIPE)
     assert plans.stdout
     async with chromium([*_FLAGS, trust(issuer)]) as tools, asyncio.TaskGroup() as visits:
         visitor = Visitor(tools)
         await tools.call("Browser.getVersion")
+        await visitor.open_tabs(tabs)
         began = time.monotonic()
         async for line in plans.stdout:
             visit = json.loads(line)
@@ -107,4 +117,4 @@ async def main(issuer: Path, arguments: list[str]) -> None:
 if __name__ == "__main__":
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     with suppress(KeyboardInterrupt):
-        asyncio.run(main(Path(sys.argv[1]), sys.argv[2:]))
+        asyncio.run(main(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3:]))

@@ -1,6 +1,7 @@
 """Ordinary visits, by the program that the lab's persona resembles. A visitor logs each as JSON."""
 
 import json
+import math
 import subprocess
 import sys
 import zlib
@@ -16,6 +17,8 @@ JOB = "ordinary"
 # Visits a second while recording: spread out, so that they do not queue behind each other.
 _RECORDING_RATE = 15
 _MANY = 20
+# A browser that has tabs for so many seconds of its visits seldom needs another.
+_SECONDS_OF_TABS = 14
 
 
 def visitor_command(lab: Lab, decoys: list[str], rate: float, seed: int, host: str) -> list[str]:
@@ -26,7 +29,8 @@ def visitor_command(lab: Lab, decoys: list[str], rate: float, seed: int, host: s
     options += ["--get-only"] if lab.plan.options.get_only else []
     if lab.plan.options.persona == "chromium":
         python = ["env", f"PYTHONPATH={ROOT}", sys.executable]
-        return [*python, "-m", "lab.traffic.chromium", str(issuer_file()), *options]
+        tabs = math.ceil(rate * _SECONDS_OF_TABS) if lab.plan.options.apart else 0
+        return [*python, "-m", "lab.traffic.chromium", str(issuer_file()), str(tabs), *options]
     return [LAB_WEB, "visit", "--ca", str(ca_file()), *options]
 
 
