@@ -32,6 +32,11 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $labels.instance }} and a tap list different taps or clients, so flows stay plain. Run `refractctl apply`."
+      - alert: RefractFlowsMissTheTaps
+        expr: sum(rate(refract_relay_handoffs_total{reason="no_gate"}[30m])) / sum(rate(refract_relay_handoffs_total{outcome!="succeeded"}[30m])) > 0.02
+        for: 30m
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of tagged flows have no working tap on their way back. If a link is a bundle (LAG or ECMP), tap every member."
       - alert: RefractTapShedsHellos
         expr: sum by (instance) (rate(refract_tap_shed_total[5m])) > 0.01 * sum by (instance) (rate(refract_tap_hellos_total[5m]))
         for: 5m

@@ -40,3 +40,17 @@ def test_status_names_the_tap_to_which_long_datagrams_are_lost(ctl, report):
     for count in (0, 1):
         report(f'tap_narrow{{tap="tap0"}} {count}')
         assert ctl("status").count("long datagrams are lost between it and tap0") == count
+
+
+def test_status_warns_when_a_share_of_flows_comes_back_past_every_tap(ctl, report):
+    def status(won, missed):
+        report(f'handoffs_total{{outcome="won",reason=""}} {won}',
+               'handoffs_total{outcome="succeeded",reason=""} 500',
+               'handoffs_total{outcome="refused",reason="overloaded"} 100',
+               f'handoffs_total{{outcome="refused",reason="no_gate"}} {missed}')
+        return ctl("status")
+
+    assert "25% of tagged flows" in status(won=200, missed=100)
+    assert "3% of tagged flows" in status(won=3000, missed=100)  # One member of 32.
+    assert "tap every member" not in status(won=9800, missed=100)
+    assert "tap every member" not in status(won=0, missed=10)

@@ -98,6 +98,27 @@ void ask_about_nats(const config::Fleet& fleet) {
   ask(&config::Relay::nat64_prefixes, "is a NAT64 within reach of", "nat64_prefixes PREFIX");
 }
 
+// Routers hash each direction of a flow onto a bundle's members. So if one of N has no tap, one
+// in N of the flows whose tags were seen come back past all taps.
+void warn_of_untapped_links(const std::vector<NodeStatus>& nodes) {
+  // The alert RefractFlowsMissTheTaps has the same share.
+  constexpr uint64_t kMostPercent = 2;
+  constexpr uint64_t kFewestFlows = 50;
+  uint64_t missed = 0;
+  uint64_t tagged = 0;
+  for (NodeStatus node : nodes) {
+    missed += node.reasons["no_gate"];
+    tagged += node.handoffs["won"] + node.handoffs["refused"] + node.handoffs["lost"];
+  }
+  if (missed >= kFewestFlows && 100 * missed > kMostPercent * tagged) {
+    fmt::print(stderr,
+               "warning: {:.0f}% of tagged flows since the relays started had no working tap on "
+               "their way back. If a link is a bundle (LAG or ECMP), tap every member. `refractctl "
+               "status --decoys` shows which decoys lose flows.\n",
+               100.0 * static_cast<double>(missed) / static_cast<double>(tagged));
+  }
+}
+
 }  // namespace
 
 void add_status(CLI::App& app) {
@@ -127,6 +148,7 @@ void add_status(CLI::App& app) {
     } else {
       const std::vector<NodeStatus> nodes = survey(files);
       print_table(nodes);
+      warn_of_untapped_links(nodes);
       warn_of_old_profiles(files, files.fleet());
       ask_about_nats(files.fleet());
     }
