@@ -19,7 +19,7 @@ from lab.classifier import budget, builds, in_service, newcomers, pools, scenari
 from lab.classifier.capture import publish
 from lab.errors import LabError
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
-from lab.runtime import RELAY_CORES, ROOT, Lab, lab_name
+from lab.runtime import PRODUCT, RELAY_CORES, ROOT, Lab, lab_name
 
 PROMISE = 52
 CAUGHT = 75
@@ -70,9 +70,12 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--client-flags", default="", help="for each refract-client")
     options.add_argument("--turn", action="append", default=[], metavar="FLAGS",
                          help="more of those, as one arm; each client takes the arms in turn")
-    options.add_argument("--programs", type=Path, metavar="CHECKOUT",
-                         help="judge the product that is built there, in this checkout's lab")
-    options.add_argument("--against", type=Path, metavar="CHECKOUT",
+    options.add_argument("--queue-ms", type=float, default=0, metavar="MS",
+                         help="what other people's queues add to a round trip to a decoy")
+    options.add_argument("--bundle", type=int, default=1, metavar="N",
+                         help="links of unequal length in each route")
+    options.add_argument("--untapped", type=int, default=0, metavar="N", help="of those links")
+    options.add_argument("--against", metavar="CHECKOUT",
                          help="judge that product and this one at once, each on half the cores")
     options.add_argument("--no-jitter", action="store_true")
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
@@ -85,8 +88,8 @@ def arguments() -> argparse.Namespace:
     args = options.parse_args()
     if not args.flows_per_recording >= 1:
         options.error("--flows-per-recording must be 1 or more")
-    if args.against and (args.programs or args.profiles or args.shares):
-        options.error("--against goes with none of --programs, --profiles and --with")
+    if args.against and (args.profiles or args.shares):
+        options.error("--against goes with neither --profiles nor --with")
     args.clients = args.clients or CLIENTS[args.persona] // (2 if args.quick or args.against else 1)
     return args
 
@@ -101,6 +104,7 @@ def lab_options(args: argparse.Namespace) -> Options:
     return Options(taps=4, relays=relays, clients=args.clients,
                    first_client=args.first_client, routes=args.routes, seed=args.seed,
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
+                   queue_ms=args.queue_ms, bundle=args.bundle, untapped=args.untapped,
                    persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()))
 
 
@@ -249,9 +253,9 @@ def classify(args: argparse.Namespace) -> dict[str, Any]:
 def in_arms(args: argparse.Namespace) -> bool:
     """Runs this benchmark again for each build, with the same seed and options."""
     command = [sys.executable, "-m", "bench.classifier", *sys.argv[1:],
-               f"--seed={args.seed}", f"--clients={args.clients}"]
-    arms = ([builds.Arm(args.programs, args.out)] if args.programs else
-            [builds.Arm(args.against, args.out / "theirs"), builds.Arm(ROOT, args.out / "ours")])
+               f"--seed={args.seed}", f"--clients={args.clients}", "--against="]
+    arms = [builds.Arm(Path(args.against), args.out / "theirs"),
+            builds.Arm(PRODUCT, args.out / "ours")]
     passed = [] if args.only == "score" else builds.side_by_side(arms, [*command, "--only=record"])
     if args.only != "record":
         # One after the other, since scoring would disturb an arm that still records.
@@ -262,7 +266,7 @@ def in_arms(args: argparse.Namespace) -> bool:
 
 def main() -> bool:
     args = arguments()
-    if (args.programs or args.against) and not builds.is_arm():
+    if args.against:
         return in_arms(args)
     if args.only != "score":
         record(args)

@@ -17,7 +17,7 @@ from lab import lifecycle, surveyed, traffic
 from lab.capture import Recorder
 from lab.network import server_name
 from lab.plan import Host, Options, Plan
-from lab.runtime import CACHE, CORES, PROGRAMS, ROOT, Argv, Lab, in_parallel, locked, run
+from lab.runtime import CACHE, CORES, PRODUCT, PROGRAMS, ROOT, Argv, Lab, in_parallel, locked, run
 
 # No lab that is measured uses this seed, so none meets the visits or the links that were learned.
 SEED = -1
@@ -93,12 +93,14 @@ def learning(site: Host, captures: Iterable[Path], key_logs: Iterable[Path], pro
 
 def _kept(site: Host, recording: Path, version: str) -> Path:
     """The profile that this version of refractctl learns from the recording."""
-    profile = recording / f"{site.name}-{version}.profile"
+    # Another checkout's lab may run at the same time, so neither takes the other's for stale.
+    name = site.name if PRODUCT == ROOT else f"other.{site.name}"
+    profile = recording / f"{name}-{version}.profile"
     if not profile.exists():
         draft = profile.with_suffix(".draft")
         run(["unshare", "--net",
              *learning(site, recording.glob("*.pcap"), recording.glob("*.keys"), draft)])
-        for stale in recording.glob(f"{site.name}-*.profile"):
+        for stale in recording.glob(f"{name}-*.profile"):
             stale.unlink()
         draft.rename(profile)
     return profile

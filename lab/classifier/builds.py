@@ -11,11 +11,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lab.errors import LabError
-from lab.runtime import BIN, RELAY_BIN, ROOT, in_parallel, lab_name
+from lab.runtime import RELAY_BIN, ROOT, in_parallel, lab_name
 
-# The last learns profiles and draws visits with the product's own code.
-PRODUCT = ("refract-client", "refract-relay", "refract-tap", "refractctl", "lab-scripts")
-_VARIABLE = "REFRACT_LAB_BUILD"
+PROGRAMS = ("refract-client", "refract-relay", "refract-tap", "refractctl", "lab-scripts")
 
 
 class Arm(NamedTuple):
@@ -23,37 +21,27 @@ class Arm(NamedTuple):
     out: Path
 
 
-def is_arm() -> bool:
-    return _VARIABLE in os.environ
-
-
-def assemble(arm: Arm) -> Path:
-    """A build folder of links: to the arm's product, and to this checkout's other programs."""
-    theirs, folder = arm.checkout.absolute() / "build", arm.out.absolute() / "build"
-    links = {Path("bin", program.name): program for program in BIN.iterdir()}
-    for name in PRODUCT:
-        place = Path(RELAY_BIN.name if name == "refract-relay" else "bin", name)
-        if not (theirs / place).exists():
-            raise LabError(f"{theirs / place} is missing; run './run bench classifier --help'"
-                           f" in {arm.checkout}, which builds it")
-        links[place] = theirs / place
-    for place, program in links.items():
-        (folder / place).parent.mkdir(parents=True, exist_ok=True)
-        (folder / place).unlink(missing_ok=True)
-        (folder / place).symlink_to(program)
-    return folder
+def check_built(checkout: Path) -> None:
+    for name in PROGRAMS:
+        program = checkout / "build" / (RELAY_BIN.name if name == "refract-relay" else "bin") / name
+        if not program.exists():
+            raise LabError(f"{program} is missing; run './run bench classifier --help'"
+                           f" in {checkout}, which builds it")
 
 
 def side_by_side(arms: list[Arm], command: list[str]) -> list[bool]:
     """Whether the command passed in each. It is also given the arm's folder as --out."""
-    cores, folders = sorted(os.sched_getaffinity(0)), list(map(assemble, arms))
+    for arm in arms:
+        check_built(arm.checkout)
+    cores = sorted(os.sched_getaffinity(0))
     each = len(cores) // len(arms)
 
     def run(index: int) -> subprocess.CompletedProcess[str]:
         own = ",".join(map(str, cores[index * each:][:each]))
         return subprocess.run(
             ["taskset", "--cpu-list", own, *command, f"--out={arms[index].out.absolute()}"],
-            env={**os.environ, _VARIABLE: str(folders[index]), "LAB": f"{lab_name()}{index}"},
+            env={**os.environ, "REFRACT_PRODUCT": str(arms[index].checkout.absolute()),
+                 "LAB": f"{lab_name()}{index}"},
             cwd=ROOT, stdout=subprocess.PIPE, text=True)
 
     results = in_parallel(run, range(len(arms)))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lab import fleet
 from lab.classifier.capture import Capture
-from lab.runtime import BIN, SEALED, Lab, run
+from lab.runtime import PROGRAMS, SEALED, Lab, run
 
 USE_FILE = "use-of-recordings.json"
 # The defaults of `decoy survey` and `decoy record`.
@@ -30,14 +30,14 @@ def batches(folder: Path, decoy: str) -> list[Path]:
 
 def fill(lab: Lab, paths: list[Path]) -> None:
     """While the relays run, so that they take the batches for unplayed."""
-    lab.output(lab.plan.operator,
-               [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "decoy", "add-batch", *paths])
+    lab.output(lab.plan.operator, [PROGRAMS / "refractctl", "--fleet", fleet.fleet_file(lab),
+                                   "decoy", "add-batch", *paths])
 
 
 def note_use(folder: Path, profiles: dict[str, list[Path]]) -> None:
     """For each decoy: the proxies' flows in the capture, and all recordings that relays had."""
     def recordings(profile: Path) -> int:
-        shown = run([*SEALED, BIN / "refractctl", "profile", "show", profile])
+        shown = run([*SEALED, PROGRAMS / "refractctl", "profile", "show", profile])
         return int(re.findall(r"visits +(\d+)", shown)[0])
 
     flows = Counter(label.decoy for label in Capture(folder).labels

@@ -8,9 +8,10 @@ from lab.classifier.capture import Array
 from lab.classifier.features import marks, records
 from lab.classifier.features.sheet import Sheet
 from lab.classifier.flow import RECORD_HEADER
-from lab.runtime import BIN
+from lab.runtime import PROGRAMS
 
-PROGRAM = BIN / "lab-scripts"
+# It learns profiles and draws visits with the product's own code.
+PROGRAM = PROGRAMS / "lab-scripts"
 
 # Each side's record lengths after the handshake.
 Script = dict[str, Array]

@@ -20,12 +20,13 @@ intr 5
 # What a lab would run, and where.
 SHOW = """
 import json, os, pathlib, sys
-from lab.runtime import BIN, CACHE, RELAY_BIN, lab_name
+from lab.runtime import BIN, PROGRAMS, RELAY_BIN, lab_name
 out = pathlib.Path(sys.argv[1].removeprefix("--out="))
-programs = BIN / "refractctl", RELAY_BIN / "refract-relay", BIN / "lab-web"
+out.mkdir()
+programs = PROGRAMS / "refractctl", RELAY_BIN / "refract-relay", BIN / "lab-web"
 (out / "seen").write_text(json.dumps({
     "programs": [str(each.resolve()) for each in programs],
-    "own": [lab_name(), str(CACHE), *os.sched_getaffinity(0)]}))
+    "own": [lab_name(), *os.sched_getaffinity(0)]}))
 sys.exit(out.name == "failing")
 """
 
@@ -33,7 +34,7 @@ sys.exit(out.name == "failing")
 def built(checkout):
     for folder in {"bin", RELAY_BIN.name}:
         (checkout / "build" / folder).mkdir(parents=True)
-        for name in (*builds.PRODUCT, "lab-web"):
+        for name in (*builds.PROGRAMS, "lab-web"):
             (checkout / "build" / folder / name).touch()
     return checkout
 
@@ -69,4 +70,4 @@ def test_each_arm_has_its_own_product_and_cores_and_the_same_lab(tmp_path):
 
 def test_a_checkout_that_is_not_built_is_named(tmp_path):
     with pytest.raises(LabError, match="other/build/bin/refract-client is missing"):
-        builds.assemble(builds.Arm(tmp_path / "other", tmp_path / "out"))
+        builds.side_by_side([builds.Arm(tmp_path / "other", tmp_path / "out")], ["true"])
