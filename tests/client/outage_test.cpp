@@ -199,6 +199,29 @@ TEST_F(OneLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {
   EXPECT_LE(longest_wait_for_news_of_a_death() / 1ms, 5000);
 }
 
+TEST_F(ClientTest, ARelayThatWasCutOffHearsOfAResetWhenItReturnsAndDrawsFewVisitsUntilThen) {
+  bool has_heard = false;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    has_heard |= tunnel->ending(event.stream).has_value();
+  };
+  for (const Duration cut : {8s, 70s, 300s, 700s, 750s, 800s}) {
+    const StreamId id = open();
+    has_heard = false;
+    const Instant back = world_.now() + cut;
+    world_.pause_relay(cut);
+    world_.run(5s);
+    client_.close(id, Ending::kReset, world_.now());
+    size_t visits = flows();
+    world_.run(back - world_.now());
+    EXPECT_LE(flows() - visits, 60) << "it may have died; " << cut / 1s;
+    EXPECT_TRUE(world_.run(1min, [&] { return has_heard; })) << cut / 1s;
+    world_.run(10min);
+    visits = flows();
+    world_.run(10min);
+    EXPECT_EQ(flows(), visits) << cut / 1s;
+  }
+}
+
 TEST_F(ClientTest, ARelayThatHasDiedDrawsFewFarewells) {
   const StreamId id = open();
   world_.kill_relay();

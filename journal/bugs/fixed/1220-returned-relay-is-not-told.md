@@ -11,4 +11,4 @@ The visits keep to the idle budget, and pause while no relay at all answers. In 
 
 **Cost.** If a relay stays dead, each user who had a stream there starts about 30 more visits, though no stream is open. Each makes an unused tunnel at another relay. For 2,000 users that comes to 60 flows a second in the whole fleet; it was not measured under load.
 
-**Tests.** `ClientTest.ARelayThatWasTakenForDeadIsToldSoWhenItReturns` and `.ARelayThatHasDiedDrawsFewFarewells`.
+**Tests.** `ClientTest.ARelayThatWasCutOffHearsOfAReset*` and `.ARelayThatHasDiedDrawsFewFarewells`.

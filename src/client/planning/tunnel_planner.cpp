@@ -144,7 +144,7 @@ Duration TunnelPlanner::pause(Instant now) const {
   const Duration interval =
       kProbeInterval + std::max(now - session.state.doubted_since() - kRelayGone - 1s, 0ns) / 8;
   if (session.streams.empty()) {
-    return std::max(interval, back_off);
+    return std::max(std::min(interval, kLongestReminderPause), back_off);
   }
   if (session.is_in_outage(now)) {
     return std::max(kOutageProbeInterval, back_off);
