@@ -38,3 +38,24 @@ The sizes of hellos and requests were read from a capture. Two numbers were fitt
 With the last row, wire bytes were 0.92 to 0.99 of the lab's, and flows 0.89 to 1.01. The second row raised the flows on surveyed sites from 0.83 to 0.89 and 0.96.
 The seven images stand for all of Chromium's rationing, on every way, so the model overstates what lifting it would gain. The 35 ms include the wait for a busy core.
 The model answers HTTP/2 requests in order, and loses no handoff, while 11% of the lab's flows stayed plain in one look at a starved run. A load costs it about 90 ms of a core, with no function above a tenth of that.
+
+On the held-out sites of seed 5802, with nothing changed, the model's medians over the lab's were as below. The host withheld 15 to 20% of the cores in that run, against 7% in the one that was fitted to.
+That may be the whole gap, since Firefox missed as widely with Shadowsocks, but no quiet run has shown it. The poor link was not fitted, and the held-out traces come from this run.
+
+| | Five | Surveyed | Shadowsocks | Direct | Wire: five; surveyed | Flows: five; surveyed |
+|---|---|---|---|---|---|---|
+| Chromium | 0.75 | 0.78 | 0.93 | 1.08 | 0.82; 1.08 | 0.94; 1.04 |
+| Firefox | 0.91 | 0.92 | 0.73 | 0.76 | 0.85; 1.09 | 0.84; 0.94 |
+
+## The first runs
+
+All are of the programs of f4a0e776, on five shared cores. [docs/performance.md](../../docs/performance.md#real-browsers) has the held-out one. The others had the tuning sites. Medians on the good link, Chromium and then Firefox:
+
+| Seed | Withheld | Direct | Shadowsocks | Five decoys | Surveyed | Note |
+|---|---|---|---|---|---|---|
+| 5801 | 11 to 14% | 1.90; 1.45 | Broke down | 3.66; 3.01 | 4.28; 3.19 | 32 browsers at once, which slowed the direct loads. One site had the refused port. Four other loads failed on surveyed sites |
+| 5803 | 7% | Not run | 1.23; 1.11 | 2.95; 2.51 | 2.95; 2.36 | One load of 192 failed on each station, during a stall of all three labs |
+
+These ratios are lower than the trial's, partly because half of the pages are cached and a sixth are small. Cold pages took 2.4 to 3.0 times as long as by Shadowsocks or directly in the two later runs.
+One load on the poor link failed in the held-out run, with Chromium on surveyed sites: a script was not in the cache afterwards. That was not traced.
+A lead for the scheduler: in a first try, two cached pages of 0.5 and 1.3 MB took Chromium 11 and 13 s on surveyed sites, twice as long as the cold pages before them, with fewer flows.
