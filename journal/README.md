@@ -88,15 +88,18 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 ### Taps
 
 - [Removing leases](decisions/no-leases.md)
+- [One owner for what a shard knows of its taps](decisions/route-group.md)
 - [The tap's corner cases](decisions/tap-corner-cases.md)
 - [What a page costs the taps](decisions/tap-cost.md)
 - [Where the tap's added delay came from](decisions/tap-delay.md)
 - [Leaving out a silent tap by leases](decisions/tap-leases.md)
 - [The tap's tables, and one function for XDP and the simulator](decisions/tap-tables.md)
+- [A warden for a lost tap](decisions/warden.md)
 - [Forwarding in XDP or in user space](decisions/xdp-or-af-xdp.md)
 
 ### Testing
 
+- [A bed of real browsers](decisions/browser-bed.md)
 - [Carrying the lab's frames](decisions/lab-links.md)
 - [The parameters of the lab's web](decisions/lab-web-parameters.md)
 - [Could the decoy have sent this?](decisions/possible-packets.md)
@@ -132,6 +135,8 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The client's small rules and constants](decisions/client-rules.md)
 - [Datagrams and calls](decisions/datagrams.md)
 - [A throttled decoy](decisions/decoy-rates.md)
+- [The order of a dial's attempts](decisions/dialling.md)
+- [An error is final, and a guess never costs a byte](decisions/final-errors.md)
 - [The `http://` proxy copies answers, and parses only their heads](decisions/http-answers-are-copied.md)
 - [A budget for idling and small talk](decisions/idle-budget.md)
 - [The `http://` proxy kept its connection, and no longer does](decisions/kept-http-connections.md)
@@ -139,6 +144,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Needs as values, and one place that starts flows](decisions/needs.md)
 - [One exit address for a sitting](decisions/one-exit-address.md)
 - [The frontier for pages on the five decoys](decisions/page-frontier.md)
+- [A flow that stays plain by chance is no sign of overload](decisions/plain-by-chance.md)
 - [One client for Linux, Windows and ARM](decisions/portable-client.md)
 - [What seemed to serve only old programs](decisions/profile-notes.md)
 - [How far a relay reads ahead](decisions/read-ahead.md)
@@ -150,6 +156,10 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [On the whole device, UDP follows a new lookup](decisions/udp-follows-a-new-lookup.md)
 - [The whole device, and direct sites](decisions/whole-device.md)
 - [Which decoys a client uses](decisions/working-set.md)
+
+### the classifier judges the default persona, on hosts that have room, and can compare two builds.
+
+- [A bed for the Chromium persona](decisions/chromium-bed.md)
 
 ## Runs
 
@@ -176,11 +186,13 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 ### Testing
 
 - [The checks after the fixes of 0.5.0's bugs](runs/check-after-the-fixes.md)
+- [A check of the tests that changed with final errors and queued paths](runs/check-of-tests-after-final-errors.md)
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)
 - [The final check of 0.5.0](runs/final-check-of-050.md)
 - [A record of 0.5.0, and leads](runs/leads-after-050.md)
 - [A newcomer's trial of the guides](runs/newcomer-trial.md)
 - [The last promise check of version 0.4.0](runs/promise-check-of-040.md)
+- [A record of clients under faults, after errors were made final](runs/record-after-final-errors.md)
 - [A trial and a review](runs/review.md)
 - [A second check of changed tests](runs/second-check-of-changed-tests.md)
 - [A second record of clients under faults, for 0.5.0](runs/second-fault-record-of-050.md)

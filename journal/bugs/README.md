@@ -134,6 +134,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
 - [Bug 2301: an end waited over a minute for its error (open)](open/2301-a-destination-waited-a-minute-for-its-error.md)
 - [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
+- [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
+- [Bug 3491: a queue on a rare longer path can drain into a shorter one (open)](open/3491-a-queue-on-a-rare-longer-path.md)
 
 ## Fixed
 
@@ -835,9 +837,14 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3101: with no argument, the client ignored its stored bundle](fixed/3101-the-stored-bundle-is-ignored.md)
 - [Bug 3102: a bundle was refused if it was copied with other text](fixed/3102-a-greeting-spoils-a-bundle.md)
 - [Bug 3106: a lone user's downloads were cut on a poor link](fixed/3106-slow-downloads-were-cut.md)
+- [Bug 3201: an untapped link in a bundle was taken for overload (fixed)](fixed/3201-an-untapped-link-was-taken-for-overload.md)
+- [Bug 3202: a decoy's reboot was taken for a censor's ban (fixed)](fixed/3202-a-reboot-was-taken-for-a-ban.md)
+- [Bugs 3204 and 3207: dead addresses and name servers were tried first, every time](fixed/3204-dead-addresses-were-tried-first.md)
 - [Bugs 3205 and 3206: a user's exit address changed with no fault](fixed/3205-a-users-exit-address-changed.md)
 - [Bug 3208: the client's own DNS query neither retried by TCP nor failed over](fixed/3208-own-query-neither-retries-nor-fails-over.md)
 - [Bug 3209: a user's `--disable-features=` undid the launcher's](fixed/3209-a-users-switch-undoes-the-launchers.md)
 - [Bug 3210: marks that do not show made a password another one](fixed/3210-unseen-marks-change-a-password.md)
 - [Bug 3211: marks that do not show spoiled a rule for a direct site](fixed/3211-unseen-marks-spoil-a-rule.md)
 - [Bug 3460: under Wine, a killed client's program now and then got no reset](fixed/3460-wine-keeps-a-killed-clients-socket.md)
+- [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
+- [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)
