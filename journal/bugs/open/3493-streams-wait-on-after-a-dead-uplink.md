@@ -1,0 +1,10 @@
+# Bug 3493: four streams broke the rule of 60 s in `egress` (open)
+
+**Found by** the promise check, in `egress` 705294 with four users and a narrow one, for 72 s, on three cores of a busy machine. One relay's uplink was dead for 71 s. No stream was lost or had a wrong byte.
+
+**Two `long_wait`.** Two streams of that relay had bytes on their way to the destination when the uplink died. Those arrived 57.5 s after it was back, so their programs waited just over 60 s outside the outage.
+That fits the back-off of the relay's own TCP, which is untested as the cause. Before [errors were final](../../decisions/final-errors.md), such streams were reset. After a longer outage the back-off can reach two minutes.
+
+**Two `silent_cut`.** Both were the narrow user's, at the relay that had no fault. Its programs got a few hundred bytes in two minutes, and their destinations waited for over 110 s. This is not traced.
+
+**Test.** None. The judge is unchanged.
