@@ -133,9 +133,16 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2181: after `down`, a query for the device's name server leaves in the clear (open)](open/2181-a-query-for-the-devices-server-leaves-after-down.md)
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
 - [Bug 2301: an end waited over a minute for its error (open)](open/2301-a-destination-waited-a-minute-for-its-error.md)
+- [Bug 3100: the client's package cannot be installed on Debian 13 (open)](open/3100-the-clients-package-needs-debian-12.md)
+- [Bug 3103: no alert when all decoys are blocked (open)](open/3103-no-alert-when-all-decoys-are-blocked.md)
+- [Bug 3104: an outdated relay looks healthy (open)](open/3104-an-outdated-relay-looks-healthy.md)
+- [Bug 3105: wrong advice after `stop` (open)](open/3105-wrong-advice-after-stop.md)
+- [Bug 3200: a download takes all of a NAT's ports (open)](open/3200-a-download-takes-all-of-a-nats-ports.md)
+- [Bug 3203: cover fills a slow uplink (open)](open/3203-cover-fills-a-slow-uplink.md)
 - [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3491: a queue on a rare longer path can drain into a shorter one (open)](open/3491-a-queue-on-a-rare-longer-path.md)
+- [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)
 
 ## Fixed
 
