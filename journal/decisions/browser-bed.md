@@ -49,13 +49,14 @@ That may be the whole gap, since Firefox missed as widely with Shadowsocks, but 
 
 ## The first runs
 
-All are of the programs of f4a0e776, on five shared cores. [docs/performance.md](../../docs/performance.md#real-browsers) has the held-out one. The others had the tuning sites. Medians on the good link, Chromium and then Firefox:
+All are of the programs of f4a0e776, on five shared cores. [docs/performance.md](../../docs/performance.md#real-browsers) has seed 5802. Seeds 5801 and 5803 had the tuning sites. Medians on the good link, Chromium and then Firefox:
 
 | Seed | Withheld | Direct | Shadowsocks | Five decoys | Surveyed | Note |
 |---|---|---|---|---|---|---|
 | 5801 | 11 to 14% | 1.90; 1.45 | Broke down | 3.66; 3.01 | 4.28; 3.19 | 32 browsers at once, which slowed the direct loads. One site had the refused port. Four other loads failed on surveyed sites |
 | 5803 | 7% | Not run | 1.23; 1.11 | 2.95; 2.51 | 2.95; 2.36 | One load of 192 failed on each station, during a stall of all three labs |
+| 5804 | 19 to 20% | 1.65; 1.35 | 1.48; 1.31 | Stopped | Stopped | Held-out sites, in the hope of a quiet host. A quarter of the loads lost a quarter of the cores |
 
-These ratios are lower than the trial's, partly because half of the pages are cached and a sixth are small. Cold pages took 2.4 to 3.0 times as long as by Shadowsocks or directly in the two later runs.
+These ratios are lower than the trial's, partly because half of the pages are cached and a sixth are small. Cold pages took 2.4 to 3.0 times as long as by Shadowsocks or directly with seeds 5802 and 5803.
 One load on the poor link failed in the held-out run, with Chromium on surveyed sites: a script was not in the cache afterwards. That was not traced.
 A lead for the scheduler: in a first try, two cached pages of 0.5 and 1.3 MB took Chromium 11 and 13 s on surveyed sites, twice as long as the cold pages before them, with fewer flows.
