@@ -1,3 +1,3 @@
 if(REFRACT_STATION)
-  refract_test(client refract_io_client refract_rehearsal PARTS 6)
+  refract_test(client refract_io_client refract_rehearsal PARTS 16)
 endif()
