@@ -173,6 +173,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Scale, and versions compared
 
+- [What final errors and queued paths cost a shard](runs/cost-of-final-errors.md)
 - [What the fixes after 0.3.0 cost: the runs that failed or were spoilt](runs/cost-of-fixes.md)
 - [Showing the design load](runs/design-load.md)
 - [The first working version, the released one, and the present one](runs/first-version.md)

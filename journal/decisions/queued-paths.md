@@ -46,6 +46,32 @@ Real daemons, `./run bench relay --only pages --taps 2 --rates 2 --queue-ms 10 -
 | 88101 | 15.6%; 1.81; 2.23 | Spoilt: the host withheld 16 cores, the links ran 65 ms late, and 18 loads failed. No flow was refused for its distance |
 | 88102 | 9.8%; 2.12; 2.49 | 0.0%; 1.78; 1.88 |
 
+## The classifier
+
+**On queued paths the classifier tells nearly every refracted flow, before and after the cure.** On calm paths it scored [77.2%](chromium-bed.md), in another run with 24 clients.
+
+Both builds ran at once on a quiet 32-core VM, each with 16 cores, 12 Chromium clients and the plain relay: `./run bench classifier --against CHECKOUT --queue-ms 10 --seed 7311 --seconds 420`.
+They differ by more than the cure. This is one run, at a sixth of full size.
+
+| | Before, 5b999a08 | After, ca4b422b |
+|---|---|---|
+| Refracted against ordinary | **99.9%** (99.6 to 100.0), 2,052 test flows | **99.5%** (99.1 to 99.8), 1,714 test flows |
+| Training flows | 3,360 | 3,690 |
+| The lowest decoy, `feed` | 99.4% | 98.8% |
+| Caught at 0.1% false alarms; 20 flows pooled | 99.8%; 100% | 84.6%; 100% |
+| The proxies' flows that stayed plain | 746 of 7,612, or **9.8%** | 58 of 7,043, or **0.8%** |
+| Those against ordinary | 80.3% (76.3 to 83.7), 446 test flows | 57.1% (32.6 to 78.6), only 14 |
+| Control: ordinary against ordinary | 50.9% | 50.6% |
+| Control: 1 ms of delay, which should reach 75% | 50.5%, missed | 60.1%, missed |
+| The four other planted flaws | 87 to 99.7% | 87 to 100% |
+| Hosts busy | 39% | 37% |
+| Frames late on the internet's links; on the backplane | 0.98%; 0.02% | 0.21%; 0.03% |
+| Median page | 4.5 s | 4.0 s |
+
+So the cure keeps flows from staying plain, and does not hide them. One feature, `timing.server.clock_lag[std]`, still scores 90 to 98% alone on four decoys. On `app` its median is 4.7 for ordinary flows and 1.7 for ours, as it was before the cure.
+That fits a round trip that stays steady while ordinary ones wander. Our servers' packets also come closer together: on `photos` the median of `timing.server.gap[p10]` is 0.009 against 0.69, which scores 97% alone.
+Neither cause was traced, and no calm run was made beside this one. The queue's shape is assumed, so a carrier's link may give another score. The queue probably hides the planted millisecond.
+
 ## A wrong guess
 
 The tester had found that a duplicated SYN seems to be answered sooner than it is, and let only a hello shorten a way. A hello can be duplicated too. In seed 7006 the report of its first copy was lost, the second copy's trip was 1.5 ms short,
@@ -53,6 +79,6 @@ and the relay answered sooner than the decoy could. It now takes both trips to s
 
 ## What is left
 
-- Flows that met no queue in their handshake keep a steady round trip, while ordinary ones wander. So they did before.
+- Flows that met no queue in their handshake keep a steady round trip, while ordinary ones wander. So they did before. The classifier scores 99.5% on such paths.
 - A successor keeps the distance that the flow started with.
 - A second reader (a model) found two ways to an early answer ([bug 3490](../bugs/fixed/3490-a-queued-flow-is-answered-too-soon.md)). [Bug 3491](../bugs/open/3491-a-queue-on-a-rare-longer-path.md) is what remains of them.
