@@ -140,6 +140,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3200: a download takes all of a NAT's ports (open)](open/3200-a-download-takes-all-of-a-nats-ports.md)
 - [Bug 3203: cover fills a slow uplink (open)](open/3203-cover-fills-a-slow-uplink.md)
 - [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
+- [Bug 3420: on a path with queues, a refracted flow's round trip is too steady (open)](open/3420-a-steady-round-trip-on-a-queued-path.md)
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3491: a queue on a rare longer path can drain into a shorter one (open)](open/3491-a-queue-on-a-rare-longer-path.md)
 - [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)

@@ -46,6 +46,13 @@ Real daemons, `./run bench relay --only pages --taps 2 --rates 2 --queue-ms 10 -
 | 88101 | 15.6%; 1.81; 2.23 | Spoilt: the host withheld 16 cores, the links ran 65 ms late, and 18 loads failed. No flow was refused for its distance |
 | 88102 | 9.8%; 2.12; 2.49 | 0.0%; 1.78; 1.88 |
 
+With the later fixes, at 6 pages a second, and with the two side by side on 16 cores each. Both had the new client's core:
+
+| Seed | Before | After |
+|---|---|---|
+| 91311 | No result: the run printed no step, and that was not traced | 0.1%; 1.87; 1.75 |
+| 91312 | 5.9%; 1.88; 2.15 | 0.0%; 1.76; 1.87 |
+
 ## The classifier
 
 **On queued paths the classifier tells nearly every refracted flow, before and after the cure.** On calm paths it scored [77.2%](chromium-bed.md), in another run with 24 clients.

@@ -43,6 +43,7 @@ Ten expected failures were not strict, and so passed whether or not their bug sh
 | Bugs 14 and 407 in a lab; 13, 1422, 1428 and 1763 by seeds; 38 in a lab | Removed. Each has a strict test that stages its cause in virtual time |
 | Bug 540 | Strict. Eight runs with four users missed it in one campaign of four. With twelve users on two taps, five campaigns had 35 to 73 such flows each |
 | Bug 152 | Strict. It would pass only if all twelve streams were whole in time, and on average they get under half way |
+| Bug 825, and two of bug 1881 | Still not strict |
 | Bug 34 | Removed. It timed the machine, which is `./run bench tap`'s job |
 | Fourteen of the seeds | Removed. The file of each one's bug names the tests that stage it |
 | Seeds 5000233 and 5000680 | Kept, since their causes are not known |
@@ -50,4 +51,6 @@ Ten expected failures were not strict, and so passed whether or not their bug sh
 ## Stages side by side
 
 CI built the release, then the sanitizer build, and then ran its stages mostly in turn, in 38 minutes. Now all that only computes runs at once, and then the labs beside Wine and QEMU.
+A whole run took 29.6 minutes on 32 cores, with part of the compiler's cache filled; clang-tidy ended the first half after 15. The aim was 25.
+`./run test quick` took 85 s after a change to one file. `./run demo` took 28 core-minutes with no cache, against an aim of 25. A third of that is `refractctl`, whose commands each compile CLI11 anew.
 Compilers and labs still never overlap: on a virtual machine, full load made the host withhold up to 61% of the time, which no priority inside the machine can prevent.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -114,6 +115,17 @@ TEST_F(TooSoon, ACalmFlowIsNotHeldUpByAnothersQueue) {
   EXPECT_EQ(first_answer(calm), 10ms);
   offer_with_echo(kSynStamp, 30ms, 18ms);
   EXPECT_EQ(time_to_answer(calm), 10ms);
+}
+
+TEST_F(TooSoon, ACalmFlowSlowsDownOnceAllOthersMeetAQueue) {
+  learn_route();
+  Conversation& calm = offer_with_echo(kSynStamp, 10ms);
+  ASSERT_EQ(first_answer(calm), 10ms);
+  for (int i = 0; i < 4; ++i) {
+    offer_with_echo(kSynStamp, 18ms, 16ms);
+  }
+  const Duration answered_in = time_to_answer(calm);
+  KNOWN_BUG(3420, { EXPECT_GE(answered_in, 15ms); });
 }
 
 // Neither a successor nor a tap knows what the route has shown since.
