@@ -854,5 +854,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3210: marks that do not show made a password another one](fixed/3210-unseen-marks-change-a-password.md)
 - [Bug 3211: marks that do not show spoiled a rule for a direct site](fixed/3211-unseen-marks-spoil-a-rule.md)
 - [Bug 3460: under Wine, a killed client's program now and then got no reset](fixed/3460-wine-keeps-a-killed-clients-socket.md)
+- [Bug 3471: the relay's own probes reset streams behind a dead uplink](fixed/3471-probes-reset-streams-behind-a-dead-uplink.md)
 - [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
 - [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)

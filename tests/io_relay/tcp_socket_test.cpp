@@ -94,6 +94,32 @@ TEST_F(TcpSocketTest, CountsWhatWaitsToBeRead) {
   EXPECT_EQ(ours->backlog(), 7);
 }
 
+TEST_F(TcpSocketTest, ItsProbesOutlastTheLongestOutage) {
+  establish();
+  const auto peer_port = [](int fd) {
+    sockaddr_in6 peer{};
+    socklen_t size = sizeof peer;
+    getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size);
+    return ntohs(peer.sin6_port);
+  };
+  int fd = 0;
+  while (peer_port(fd) != local_endpoint(server.get()).port) {
+    ASSERT_LT(++fd, 1024);
+  }
+  const auto patience = [&] {
+    const auto option = [&](int name) {
+      int value = 0;
+      socklen_t size = sizeof value;
+      getsockopt(fd, IPPROTO_TCP, name, &value, &size);
+      return value;
+    };
+    return 1s * option(TCP_KEEPCNT) * option(TCP_KEEPINTVL);
+  };
+  EXPECT_GE(patience(), 15min);
+  ours->ask_for_life(Instant());
+  EXPECT_GE(patience(), 15min);
+}
+
 TEST_F(TcpSocketTest, ItsWindowStaysNarrowUntilItsReadersRateNeedsMore) {
   establish();
   Bytes room(1 << 20);

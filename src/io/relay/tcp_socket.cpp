@@ -10,6 +10,7 @@
 #include "io/station/socket_address.hpp"
 #include "io/system/os.hpp"
 #include "io/system/tcp_stream.hpp"
+#include "wire/absence.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -20,8 +21,9 @@ static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
 
 // Each that has no port left takes about 0.1 ms to try.
 constexpr size_t kMostSourcesTried = 3;
-// With 10 s between them, a host that answers none has gone after the usual three minutes.
-constexpr int kSecondsBeforeProbes = 10, kProbes = 17;
+// They go 10 s apart. Silence may be our own uplink's, so a stream outlasts as long an outage as
+// any.
+constexpr int kSecondsBeforeProbes = 10, kProbes = kLongestOutage / 10s;
 // Enough for 70 Mbit/s from a destination that is 15 ms away.
 constexpr int kNarrowWindow = 128 << 10;
 
@@ -60,6 +62,7 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
         router_(router) {
     // Only now that the SYN has left, whose window scale must allow for widening.
     set_option(SOL_SOCKET, SO_RCVBUF, kNarrowWindow);
+    set_option(IPPROTO_TCP, TCP_KEEPCNT, kProbes);
   }
   ~TcpSocket() override { poller_.forget(fd()); }
 
@@ -84,7 +87,6 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   // A segment with data may be a repeat, from a destination that no longer hears us.
   std::optional<Instant> ask_for_life(Instant now) override {
     if (segments_ == 0) {
-      set_option(IPPROTO_TCP, TCP_KEEPCNT, kProbes);
       set_option(IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBeforeProbes);
     }
     const tcp_info info = read_info();
