@@ -8,7 +8,13 @@ function(install_documents part)
 endfunction()
 
 install_documents(client)
-install(PROGRAMS refract-browser refract-device TYPE BIN COMPONENT client)
+install(PROGRAMS refract-device TYPE BIN COMPONENT client)
+# The launcher reads its settings from its own folder.
+install(PROGRAMS refract-browser DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT client)
+install(FILES browser-settings.txt DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT client)
+file(CREATE_LINK ../${CMAKE_INSTALL_DATADIR}/refract/refract-browser
+     ${CMAKE_CURRENT_BINARY_DIR}/refract-browser SYMBOLIC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/refract-browser TYPE BIN COMPONENT client)
 install(FILES systemd/refract-device.service systemd/refract-device-block.service
         DESTINATION lib/systemd/system COMPONENT client)
 install(FILES systemd/refract-client.service DESTINATION lib/systemd/user COMPONENT client)

@@ -19,6 +19,7 @@ if(WIN32)
 else()
   install(PROGRAMS ../refract-browser ../refract-device DESTINATION . COMPONENT archive)
   install(FILES ../systemd/refract-device.service ../systemd/refract-device-block.service
+                ../browser-settings.txt
           DESTINATION . COMPONENT archive)
   set(CPACK_GENERATOR TGZ)
   set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_linux_arm64)
