@@ -6,16 +6,20 @@ from typing import Iterator
 
 from lab.runtime import Lab
 
+# A client with only IPv6 asks its resolver for this name while no relay answers (RFC 7050). The
+# name of a DNS query begins 20 bytes into its UDP packet.
+_NAT64_NAME = b"\x08ipv4only\x04arpa\x00"
+_NAT64_QUERY = f"udp dport 53 @th,160,{8 * len(_NAT64_NAME)} 0x{_NAT64_NAME.hex()}"
+
 
 def start(lab: Lab) -> None:
     origin = lab.plan.origin
     lab.output(lab.plan.censor, ["nft", "-f", "-"], f"""
         table inet censor {{
             counter blocked {{ }}
-            counter dialled {{ }}
             chain block {{
+                {_NAT64_QUERY} reject
                 counter name blocked
-                th dport != 53 counter name dialled
                 meta l4proto tcp reject with tcp reset
                 reject
             }}
@@ -38,10 +42,10 @@ def lifted(lab: Lab) -> Iterator[None]:
         start(lab)
 
 
-def blocked_packets(lab: Lab, lookups: bool = True) -> int:
-    """Packets that clients have sent straight to the origin, which is also their resolver."""
-    counter = "blocked" if lookups else "dialled"
-    listing = lab.output(lab.plan.censor, f"nft --json list counter inet censor {counter}".split())
+def blocked_packets(lab: Lab) -> int:
+    """Packets that clients have sent straight to the origin, which is also their resolver. Only
+    the search for a NAT64 is left out, since it names nothing of a user's."""
+    listing = lab.output(lab.plan.censor, "nft --json list counter inet censor blocked".split())
     return int(json.loads(listing)["nftables"][-1]["counter"]["packets"])
 
 

@@ -50,7 +50,7 @@ def _judge_logs(lab: Lab, verdict: Verdict) -> None:
 
 def judge_blocked(lab: Lab, verdict: Verdict) -> None:
     """The record of the wire begins behind the censor, and so lacks what that has stopped."""
-    if packets := censor.blocked_packets(lab, lookups=False):
+    if packets := censor.blocked_packets(lab):
         verdict.note("direct", {"packets": packets})
 
 
