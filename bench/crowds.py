@@ -7,7 +7,7 @@ theirs. Their direct loads take the host's usual cable, over links of the same k
 import json
 import math
 import signal
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any, Iterable
 
@@ -107,6 +107,8 @@ class Load:
     seconds: float
     bytes: int
     error: str
+    # Seconds until its first connection was secured, and until its document had come.
+    marks: list[float] = field(default_factory=list)
 
     @property
     def end(self) -> float:
@@ -172,5 +174,5 @@ class Crowd:
         with self._lab.inside(self._host):
             rows = Path("/proc/thread-self/net/dev").read_text().splitlines()
         row = next(line for line in rows if f"{CABLE}:" in line)
-        fields = [int(field) for field in row.partition(":")[2].split()]
+        fields = list(map(int, row.partition(":")[2].split()))
         return fields[0] + fields[8] - _ETHERNET_HEADER * (fields[1] + fields[9])

@@ -23,11 +23,12 @@ def start_sites(lab: Lab) -> None:
         "--log-facility=-", "--local=/#/", "--local-ttl=300", *answers,
     ])
     traffic.start_origin(lab)
-    for decoy in lab.plan.decoys:
+    decoys = [decoy for decoy in lab.plan.decoys if decoy.name in lab.plan.hosts]
+    for decoy in decoys:
         traffic.start_decoy(lab, decoy.name)
     lab.wait_for(origin, "dns", lambda: lab.listening(origin, 53))
     in_parallel(lambda host: lab.wait_for(host, "server", lambda: lab.listening(host, 443)),
-                [origin, *lab.plan.decoys])
+                [origin, *decoys])
 
 
 def check(options: Options) -> None:

@@ -44,6 +44,9 @@ void Load::start(const web::Request& request) {
     host.talk->ask(kRequestHead, kAnswerHead + size, name, [this, size] {
       bytes_ += size;
       if (--unanswered_ == 0) {
+        if (stage_ == 1) {
+          passed_mark();
+        }
         next_stage();
       }
     });
@@ -67,6 +70,9 @@ void Load::start(const web::Request& request) {
 void Load::shake_hands(Host& host, uint64_t name) {
   host.talk->ask(kHello, kServerFlight, name, [this, &host, name] {
     host.secured = true;
+    if (stage_ == 1) {
+      passed_mark();
+    }
     host.talk->ask(kPreface, kTickets, name, [] {});
     for (const web::Request* waiting : host.waiting) {
       start(*waiting);

@@ -28,6 +28,9 @@ class Load {
   // Of the bodies that have arrived whole.
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
+  // Called when its first connection is secured, and again when its document has come.
+  std::function<void()> passed_mark = [] {};
+
  private:
   struct Host {
     std::shared_ptr<Talk> talk;

@@ -60,6 +60,7 @@ class Crowd {
   struct Visit {
     std::optional<Load> load;
     std::optional<sim::Alarm> alarm;
+    std::vector<double> marks;
   };
 
   void read_orders() {
@@ -101,10 +102,16 @@ class Crowd {
     };
   }
 
-  void print(const Order& order, uint64_t bytes, std::string_view error) {
-    const double seconds = kernel_.calendar(kernel_.timeline().now()) - order.start;
-    const nlohmann::json line{{"kind", order.kind}, {"page", order.page}, {"start", order.start},
-                              {"seconds", seconds}, {"bytes", bytes},     {"error", error}};
+  double seconds_since(const Order& order) {
+    return kernel_.calendar(kernel_.timeline().now()) - order.start;
+  }
+
+  void print(const Order& order, uint64_t bytes, std::string_view error,
+             const std::vector<double>& marks = {}) {
+    const nlohmann::json line{{"kind", order.kind},   {"page", order.page},
+                              {"start", order.start}, {"seconds", seconds_since(order)},
+                              {"bytes", bytes},       {"error", error},
+                              {"marks", marks}};
     std::cout << line << '\n' << std::flush;
   }
 
@@ -112,7 +119,7 @@ class Crowd {
     sim::Timeline& timeline = kernel_.timeline();
     const auto visit = visits_.emplace(visits_.end());
     const auto report = [=, this, &timeline](std::string_view error) {
-      print(order, visit->load->bytes(), error);
+      print(order, visit->load->bytes(), error, visit->marks);
       visit->alarm->set(kNever);
       timeline.after({}, [=, this] { visits_.erase(visit); });
     };
@@ -122,6 +129,7 @@ class Crowd {
         numbered_page(settings_.seed, order.page), dial,
         order.kind == "direct" ? Load::Names::kLookedUpHere : Load::Names::kLookedUpByProxy,
         report);
+    visit->load->passed_mark = [=, this] { visit->marks.push_back(seconds_since(order)); };
   }
 
   const Settings& settings_;

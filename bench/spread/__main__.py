@@ -12,7 +12,7 @@ from lab import fleet, lifecycle, profiles
 from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import lab_name
-from bench.spread import inventory, judge, machine, phases
+from bench.spread import breakdown, inventory, judge, machine, phases
 
 
 def _inventory(folder: Path) -> inventory.Inventory:
@@ -51,6 +51,8 @@ def _judge(args: argparse.Namespace) -> bool:
     verdict = judge.judge(machines, args.results, faults)
     load = phases.Phases(machines, args.results, faults)
     load.print_table(args.phases)
+    if args.explain:
+        breakdown.report(machines, args.results, *args.explain)
     found = [*load.figures(), *figures.promises(verdict),
              Figure("datagrams lost between machines", verdict.counts["datagrams_lost"]),
              Figure("flows that miss a packet for that", verdict.counts["lost_between_machines"])]
@@ -92,6 +94,8 @@ def main() -> int:
     verdict.add_argument("folder", type=Path)
     verdict.add_argument("results", type=Path, help="holds every machine's record")
     verdict.add_argument("--phases", type=int, default=6, help="rows of the crowds' table")
+    verdict.add_argument("--explain", type=float, nargs=2, metavar=("FROM", "TO"),
+                         help="says where the time went between these seconds of the load")
     verdict.add_argument("--faults", type=Path, help="lines of wipe|cut|loss|pause HOST START END")
 
     args = parser.parse_args()

@@ -3,6 +3,8 @@
 Each line of an inventory is a machine's address and its parts: taps, relays, and at most one edge
 or crowd. An edge is a share of the clients, with a censor, the decoys and the origin of its own,
 and its wire is judged. A crowd has decoys and an origin too, and makes load: see bench/crowds.py.
+Relays reach a crowd's origin, unless their line names one of its own. A cell is a crowd and a tap
+on one machine, and a relay and an origin on another, so that only the backplane lies between them.
 """
 
 import re
@@ -15,6 +17,7 @@ from lab.plan import Options, Plan
 from lab.wiring import BACKPLANE, INTERNET
 
 UDP_PORTS = {INTERNET: 7201, BACKPLANE: 7202}
+_PART = r"(tap|relay|edge|crowd|origin)(0|[1-9]\d*)"
 
 
 @dataclass(frozen=True)
@@ -43,7 +46,10 @@ class Inventory:
         return Plan(replace(self.each_edge, first_client=first))
 
     def origin_of(self, relay: str) -> str:
-        """The crowd whose origin the relay reaches."""
+        """The part whose origin the relay reaches."""
+        for part in self.parts(self.addresses[relay]):
+            if part.startswith("origin"):
+                return part
         return self.crowds[int(relay.removeprefix("relay")) % len(self.crowds)]
 
     def parts(self, address: str) -> list[str]:
@@ -58,8 +64,10 @@ class Inventory:
             plan = self.edge_plan(edge)
             options = plan.options
             here += [name for name, host in plan.hosts.items() if not host.backplane]
+        plan = Plan(options)
+        if any(part.startswith("origin") for part in here):
+            here.append(plan.origin.name)
         if set(here) & set(self.crowds):
-            plan = Plan(options)
             here += [host.name for host in (*plan.decoys, plan.origin, plan.abroad)]
         return replace(options, here=tuple(here))
 
@@ -78,9 +86,9 @@ def read(path: Path, options: Options, users: int) -> Inventory:
         except ValueError as error:
             raise LabError(f"{path}:{number}: {error}") from None
         for part in words[1:]:
-            if not re.fullmatch(r"(tap|relay|edge|crowd)(0|[1-9]\d*)", part) or part in addresses:
-                raise LabError(f"{path}:{number}: '{part}' is not a new tapN, relayN, edgeN or "
-                               "crowdN")
+            if not re.fullmatch(_PART, part) or part in addresses:
+                raise LabError(f"{path}:{number}: '{part}' is not a new tapN, relayN, edgeN, "
+                               "crowdN or originN")
             addresses[part] = address
     for kind in ("tap", "relay", "edge", "crowd"):
         for index in range(max(1, _count(addresses, kind))):
@@ -88,7 +96,7 @@ def read(path: Path, options: Options, users: int) -> Inventory:
                 raise LabError(f"{path} has no {kind}{index}")
     inventory = Inventory(addresses, replace(options, taps=_count(addresses, "tap"),
                                              relays=_count(addresses, "relay")), users)
-    ends = inventory.edges + inventory.crowds
+    ends = [part for part in addresses if part.startswith(("edge", "crowd", "origin"))]
     if len({addresses[part] for part in ends}) < len(ends):
-        raise LabError(f"{path} puts two edges or crowds on one machine")
+        raise LabError(f"{path} puts two edges, crowds or origins on one machine")
     return inventory

@@ -6,13 +6,14 @@ import shutil
 import signal
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import cycle
 from pathlib import Path
 from random import Random
 from string import digits
 from threading import Event, Thread
+from typing import Iterator
 
 from bench import crowds
 from bench.affinity import confined_to
@@ -26,7 +27,7 @@ from lab.plan import Host
 from lab.promises import record, streams
 from lab.routes import Conditions
 from lab.runtime import CORES, ROOT, Lab, in_parallel, lab_name, wait_until
-from bench.spread import clocks, control, routing
+from bench.spread import clocks, control, routing, usage
 from bench.spread.inventory import UDP_PORTS, Inventory
 from bench.spread.tables import Tables
 from lab.wiring import BACKPLANE, INTERNET
@@ -87,16 +88,24 @@ def _arrivals(load: Load, rates: list[float], draw: Random) -> list[float]:
                   for index, rate in enumerate(rates) for _ in range(round(rate * phase)))
 
 
-def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
-    """Regulars take turns, and each loads its own page every time. Newcomers load theirs once."""
-    origin, draw = lab.plan.origin, lab.plan.random("arrivals", users[0])
-    newcomers = list(zip(reversed(users), _arrivals(load, load.newcomers, draw)))
-    if not (regulars := users[:len(users) - len(newcomers)]):
-        raise LabError(f"a crowd of {len(users)} users is too small for so many newcomers")
+@contextmanager
+def _serving(lab: Lab) -> Iterator[None]:
+    """The crowds' pages, and the far ends of the edges' streams."""
+    origin = lab.plan.origin
     lifecycle.start_sites(lab)
     crowds.serve(lab, 2)
     lab.spawn(origin, "streams", [sys.executable, "-m", streams.__name__, "origin"],
               {"PYTHONPATH": str(ROOT)})
+    yield
+    lab.stop(origin, "streams", grace=streams.GRACE_SECONDS + streams.PATIENCE_SECONDS)
+
+
+def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
+    """Regulars take turns, and each loads its own page every time. Newcomers load theirs once."""
+    draw = lab.plan.random("arrivals", users[0])
+    newcomers = list(zip(reversed(users), _arrivals(load, load.newcomers, draw)))
+    if not (regulars := users[:len(users) - len(newcomers)]):
+        raise LabError(f"a crowd of {len(users)} users is too small for so many newcomers")
     people = crowds.Crowd(lab, max(1, CORES * 5 // 8))
     joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(regulars)))
              for index, user in enumerate(regulars)]
@@ -106,7 +115,6 @@ def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
     people.order("page", zip(cycle(regulars), _arrivals(load, load.rates, draw)))
     _sleep_until(start + load.seconds + crowds.PATIENCE_SECONDS + 1)
     people.loads("page")
-    lab.stop(origin, "streams", grace=streams.GRACE_SECONDS + streams.PATIENCE_SECONDS)
 
 
 def _be_an_edge(lab: Lab, load: Load, start: float) -> None:
@@ -145,6 +153,8 @@ def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
                 "cores": CORES,
                 "busy_seconds": busy_seconds(cores.measured + cores.others),
                 "node_seconds": busy_seconds(cores.measured),
+                "states": usage.states(),
+                "programs": usage.programs(),
                 "control_bytes": control.counted_bytes(lab) if has_tap else 0,
                 "nodes": {node.name: series(node) for node in nodes},
                 "links": {fabric: links.counters(lab, fabric) for fabric in UDP_PORTS},
@@ -152,10 +162,11 @@ def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
 
 
 def _share_cores(parts: list[str]) -> Cores:
-    """A tap or a relay that has a machine to itself gets cores that the links keep off."""
+    """A machine's only tap or relay gets cores that all else keeps off."""
     cores = sorted(os.sched_getaffinity(0))
-    wanted = {"relay": 1, "tap": CORES // 3}.get(parts[0].rstrip(digits), 0)
-    others = len(cores) - wanted if len(parts) == 1 and CORES > 1 else len(cores)
+    kinds = sorted(part.rstrip(digits) for part in parts if not part.startswith("origin"))
+    wanted = {("relay",): 1, ("tap",): CORES // 3, ("crowd", "tap"): 1}.get(tuple(kinds), 0)
+    others = len(cores) - wanted if CORES > 1 else len(cores)
     return Cores(cores[others:], cores[:others])
 
 
@@ -191,10 +202,12 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
             stack.callback(thread.join)
         stack.callback(stop.set)
         if is_edge:
-            _be_an_edge(lab, load, start)
-        elif crowd_here:
+            return _be_an_edge(lab, load, start)
+        if plan.origin.name in plan.hosts:
+            stack.enter_context(_serving(lab))
+        if crowd_here:
             _be_a_crowd(lab, inventory.users_of(crowd_here.pop()), load, start)
-        else:
+        if nodes:
             signal.signal(signal.SIGTERM, lambda *_: stop.set())
             stop.wait(start + load.seconds + _LONGEST_WAIT_SECONDS - time.monotonic())
             for node in nodes:

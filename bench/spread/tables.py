@@ -21,12 +21,14 @@ class Tables:
         hosts = set(plan.hosts) - self._nodes
         if plan.censor.name in hosts:
             tables.append(self._keep(wiring.internet(plan, conditions), INTERNET, hosts))
-        for crowd in set(self._inventory.parts(self._address)) & set(self._inventory.crowds):
+        else:
             from_origin = Wiring(plan)
             for relay in plan.relays:
                 from_origin.reach(plan.origin.name, relay, [TO_ORIGIN])
+            tables.append(self._keep(from_origin.config(), INTERNET, hosts))
+        for crowd in set(self._inventory.parts(self._address)) & set(self._inventory.crowds):
             users = crowds.table(plan, conditions, self._inventory.users_of(crowd))
-            tables.append(self._keep(crowds.joined(users, from_origin.config()), INTERNET, hosts))
+            tables.append(self._keep(users, INTERNET, hosts))
         return crowds.joined(*tables), self._backplane
 
     def _port(self, port: str, part: str, fabric: str = INTERNET) -> str:
