@@ -117,9 +117,7 @@ class Composer {
   }
 
   int spread(int reach) { return static_cast<int>(random_.below(2 * reach + 1)) - reach; }
-  [[nodiscard]] bool redraws() const {
-    return dealt_ == nullptr && profile_.version >= Profile::kDealingVersion;
-  }
+  [[nodiscard]] bool redraws() const { return dealt_ == nullptr && profile_.deals; }
   [[nodiscard]] bool deals(Side side, size_t scene) const {
     return dealt_ != nullptr && scene < dealt_->scenes[side].size();
   }
@@ -410,7 +408,7 @@ class Composer {
 };
 
 Seed any_seed(const Profile& profile, bool resumed, uint64_t dealt, crypto::Random& random) {
-  const int free_bits = profile.version >= Profile::kDealingVersion ? kDealtAt : Seed::kReceptionAt;
+  const int free_bits = profile.deals ? kDealtAt : Seed::kReceptionAt;
   const auto any = [&] {
     return Seed{(random.u64() & ((uint64_t{1} << free_bits) - 1)) | dealt << kDealtAt}
         .with_resumed(resumed)
@@ -437,8 +435,7 @@ Seed Seed::dealing(const Profile& profile, size_t recording, crypto::Random& ran
 
 const Recording* dealt_by(const Profile& profile, Seed seed) {
   const size_t number = seed.bits >> kDealtAt & Seed::kMostDealt;
-  if (profile.version < Profile::kDealingVersion || number == 0 ||
-      number > profile.recordings.size()) {
+  if (!profile.deals || number == 0 || number > profile.recordings.size()) {
     return nullptr;
   }
   const Recording& recording = profile.recordings[number - 1];

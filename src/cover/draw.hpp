@@ -12,7 +12,7 @@ struct Seed {
   // Resumes as often as the profile's visitors do, if the client has a ticket. Passes over a draw
   // that no visitor would make.
   static Seed fresh(const Profile& profile, bool has_ticket, crypto::Random& random);
-  // Plays one of the first kMostDealt recordings, of a profile of kDealingVersion.
+  // Plays one of the first kMostDealt recordings, of a profile that deals.
   static Seed dealing(const Profile& profile, size_t recording, crypto::Random& random);
 
   // Whether the handshake resumes, which decides the tickets that follow it.

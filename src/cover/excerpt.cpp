@@ -40,6 +40,7 @@ void coarsen(Quantiles& quantiles) {
 Profile excerpt(const Profile& profile, std::span<const Recording* const> recordings,
                 Detail detail) {
   Profile made{.version = profile.version,
+               .deals = profile.deals,
                .host = profile.host,
                .protocol = profile.protocol,
                .picks_ml_kem = profile.picks_ml_kem,

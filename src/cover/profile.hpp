@@ -173,14 +173,17 @@ struct Reception {
 // How a decoy's visitors behave, and how its TCP does. docs/cover.md has the stored format.
 struct Profile {
   static constexpr uint8_t kOldestVersion = 4;
-  static constexpr uint8_t kNewestVersion = 5;
-  // The layout of version 5, but a seed may name one recording, and a remix redraws bursts and
-  // uploads. Only a batch's shares have it.
+  // The first that stores `limits`.
+  static constexpr uint8_t kLimitsVersion = 5;
+  // The layout of version 5, for a profile that `deals`. Later versions store that flag.
   static constexpr uint8_t kDealingVersion = 6;
+  static constexpr uint8_t kNewestVersion = 7;
   static constexpr size_t kMaxReceptions = 1023;
 
   // A profile is stored in the version that it was read in, and so keeps its id.
   uint8_t version = kNewestVersion;
+  // A seed may name one recording, and a remix redraws bursts and uploads. Set in a batch's shares.
+  bool deals = false;
   std::string host;
   Protocol protocol = Protocol::kHttp1;
   // Unused. Version 4 stores it, and so its id depends on it.

@@ -96,8 +96,11 @@ void walk(Codec& codec, T& value) {
       codec(gaps);
     }
     codec(value.paces, value.dates, value.receptions);
-    if (codec.version >= 5) {
+    if (codec.version >= Profile::kLimitsVersion) {
       codec(value.limits, value.yardstick_ns);
+    }
+    if (codec.version >= 7) {
+      codec(value.deals);
     }
   }
 }
@@ -394,7 +397,7 @@ void note_hung_visitors(Profile& profile) {
   }
 }
 
-// The optional fields of versions 5 and 6 are notes: last texts, which no request refers to. No
+// The optional fields from version 5 on are notes: last texts, which no request refers to. No
 // request line, field or frame starts as they do. A profile's id and the marks of opt-outs are
 // hashes of this layout, so another needs a new version, which users' clients must learn first.
 constexpr std::string_view kClamps = "# clamps: ";
@@ -470,9 +473,9 @@ Bytes inflate_body(ByteView stored) {
     throw Error("this is not a profile; `refractctl profile learn` makes one");
   }
   if (const uint8_t version = in.u8();
-      in.ok() && (version < Profile::kOldestVersion || version > Profile::kDealingVersion)) {
+      in.ok() && (version < Profile::kOldestVersion || version > Profile::kNewestVersion)) {
     throw Error("the profile has version {}, and this program reads versions {} to {}", version,
-                Profile::kOldestVersion, Profile::kDealingVersion);
+                Profile::kOldestVersion, Profile::kNewestVersion);
   }
   uLongf size = in.u32();
   const ByteView packed = in.rest();
@@ -508,7 +511,8 @@ Profile Profile::parse(ByteView stored) {
   Loader loader{stored[kMagic.size()], Reader(body), most_memory(stored.size())};
   const std::optional<tcp::Habits> habits = tcp::Habits::read(loader.in);
   require(habits.has_value(), "this program cannot play its TCP habits");
-  Profile profile{.version = loader.version, .habits = *habits};
+  Profile profile{
+      .version = loader.version, .deals = loader.version == kDealingVersion, .habits = *habits};
   loader(profile);
   require(loader.in.done(), "its fields do not add up");
   take_notes(profile, loader.room);

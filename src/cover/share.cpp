@@ -47,14 +47,15 @@ std::vector<Pile> piles_of(const Profile& whole) {
   return {};
 }
 
-std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, uint8_t version) {
+std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, bool deals) {
   std::vector<Share> shares;
   shares.reserve(piles.size());
   size_t next_reception = 0;
   for (const Pile& pile : piles) {
     Profile part = excerpt(whole, pile, Detail::kFull);
-    part.version = version;
-    if (version >= Profile::kDealingVersion) {
+    if (deals) {
+      part.version = std::max(part.version, Profile::kDealingVersion);
+      part.deals = true;
       part.framing = whole.framing;
       part.cookies.smooth();
       std::ranges::for_each(part.gaps, &Quantiles::smooth);
@@ -72,7 +73,7 @@ std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, uin
 }  // namespace
 
 std::vector<Share> shares_of_listed(const Profile& profile) {
-  return cut(profile, piles_of(profile), profile.version);
+  return cut(profile, piles_of(profile), profile.deals);
 }
 
 std::vector<Share> shares_of_batch(const Profile& batch) {
@@ -81,7 +82,7 @@ std::vector<Share> shares_of_batch(const Profile& batch) {
     std::ranges::transform(batch.recordings, std::back_inserter(piles.emplace_back()),
                            [](const Recording& recording) { return &recording; });
   }
-  return cut(batch, piles, Profile::kDealingVersion);
+  return cut(batch, piles, true);
 }
 
 }  // namespace refract::cover

@@ -51,12 +51,11 @@ TEST_F(SharesTest, ItTakesAnotherShareAsOftenAsItHasPlayedOneThrough) {
 
 TEST_F(SharesTest, OnceItHasAShareOfThePoolItPlaysNoOther) {
   world_.add_batch(0, recordings(47 * kShareRecordings, 2));
-  std::vector<int> versions;
+  std::vector<int> deals;
   for (const auto& visit : browse(kShareRecordings)) {
-    versions.push_back(visit.profile->version);
+    deals.push_back(visit.profile->deals ? 1 : 0);
   }
-  EXPECT_THAT(std::vector(versions.begin() + 12, versions.end()),
-              Each(cover::Profile::kDealingVersion));
+  EXPECT_THAT(std::vector(deals.begin() + 12, deals.end()), Each(1));
 }
 
 TEST_F(SharesTest, NoRecordingIsPlayedTwiceThoughItRestarts) {

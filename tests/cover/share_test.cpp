@@ -71,7 +71,9 @@ TEST(Shares, AreSmallAndHoldEachRecordingOnce) {
 
 // Relays of two versions must cut the same, and must play what clients have stored.
 TEST(Shares, KeepTheirIds) {
-  EXPECT_EQ(shares_of_listed(large(200)).at(2).profile.id, 1714250083U);
+  Profile listed = large(200);
+  listed.version = 5;
+  EXPECT_EQ(shares_of_listed(listed).at(2).profile.id, 1714250083U);
   const Profile old =
       Profile::parse(as_bytes(io::read_file(REFRACT_SOURCE_DIR "/tests/cover/version4.profile")));
   EXPECT_EQ(shares_of_batch(old).at(0).profile.id, 19688572U);

@@ -125,7 +125,7 @@ void probe(const io::FleetFiles& files, const Options& options) {
   }
   io::probe_limits(site, profile, 1s * options.seconds);
   profile.vetting.probed = true;
-  profile.version = cover::Profile::kNewestVersion;
+  profile.version = std::max(profile.version, cover::Profile::kLimitsVersion);
   io::write_file(options.file, as_text(profile.store()));
   fmt::print("{:17} {}\n", "TCP sends as", name_of(profile.habits.control));
   print(profile.limits);
