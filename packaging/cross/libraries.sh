@@ -66,7 +66,7 @@ target=$1
 root=$top/$target/root
 case $target in
   x86_64-windows-gnu) host=x86_64-w64-mingw32 openssl=mingw64 libc=mingw musl=OFF ;;
-  aarch64-linux-musl) host=$target openssl=linux-aarch64 libc=musl musl=ON ;;
+  aarch64-linux-musl | x86_64-linux-musl) host=$target openssl=linux-${target%%-*} libc=musl musl=ON ;;
   *) echo "there is no build for $target" >&2 && exit 2 ;;
 esac
 mkdir -p "$root"/{bin,include,lib/pkgconfig,licences}

@@ -15,7 +15,9 @@ make_compilers() {
 build_musl() {
   "$top"/sources/musl-*/configure --target="$host" --prefix="$root" --disable-shared
   make -j"$(nproc)" install
-  cp -r /usr/aarch64-linux-gnu/include/{asm,asm-generic,linux} "$root/include"
+  local kernel=(/usr/aarch64-linux-gnu/include/{asm,asm-generic,linux})
+  [[ $target == aarch64-* ]] || kernel=(/usr/include/{x86_64-linux-gnu/asm,asm-generic,linux})
+  cp -r "${kernel[@]}" "$root/include"
   ln -sfn . "$root/usr"
   cp "$top"/sources/musl-*/COPYRIGHT "$root/licences/musl"
 }

@@ -2,12 +2,15 @@
 
 #include <exception>
 #include <source_location>
+#include <string>
 
 namespace refract {
 
+void print_broken_invariant(const std::string& line);
+
 // Tests and the simulator stop at a broken invariant. A daemon calls this first, and then only logs
 // the first: to crash would cost every user their streams.
-void survive_broken_invariants();
+void survive_broken_invariants(void (*log)(const std::string&) = print_broken_invariant);
 
 [[gnu::cold]] void report_broken_invariant(const char* what, std::source_location where);
 

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <thread>
 
-#include "io/client/service.hpp"
+#include "io/client/running_client.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -133,7 +133,8 @@ TEST_F(StateFolderTest, ARefusedBundlePinsNothing) {
 }
 
 TEST_F(StateFolderTest, ABundleThatTheClientCannotUseDoesNotOutdateTheLastGoodOne) {
-  admitting(bundle(5))();
+  const Path own = path_ / "of the client";
+  StateFolder(own).admit(bundle(5), kToday);
   const std::string unusable =
       config::sign_bundle({.serial = 6,
                            .issued = wall_now(),
@@ -141,9 +142,9 @@ TEST_F(StateFolderTest, ABundleThatTheClientCannotUseDoesNotOutdateTheLastGoodOn
                            .persona = "a-later-browser",
                            .decoys = {{"a.example", {IpAddress{}}, 443, {1}}}},
                           crypto::Key{1});
-  EXPECT_THAT([&] { run_client(unusable, state_, {}); },
+  EXPECT_THAT([&] { RunningClient({.state = own, .bundle = unusable}); },
               ThrowsMessage<Error>(HasSubstr("a-later-browser")));
-  EXPECT_EQ(admitting(bundle(5))().serial, 5);
+  EXPECT_EQ(StateFolder(own).admit(bundle(5), kToday).serial, 5);
 }
 
 TEST_F(StateFolderTest, ARefreshThatTheClientCannotUseIsLeftOut) {

@@ -1,4 +1,4 @@
-refract_program(refract-client refract_io_client)
+refract_program(refract-client refract_io_library)
 if(NOT CMAKE_CROSSCOMPILING)
   # With its own AEAD it does not load libipsec-mb, which would take 3.6 MB of a user's memory.
   target_sources(refract-client PRIVATE ${PROJECT_SOURCE_DIR}/src/crypto/portable/aead.cpp)

@@ -1,8 +1,7 @@
 #include "io/client/datagram_port.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "client/proxy/socks_datagram.hpp"
+#include "io/client/embedder.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "wire/invariant.hpp"
@@ -26,6 +25,7 @@ DatagramPort::DatagramPort(Loop& loop, Socket& control, device::Entrance entranc
       buffer_(tunnel::kLongestDatagram + kHeaderRoom),
       has_password_(has_password) {
   socket_.open(program_.protocol());
+  os::keep_from_children(handle_of(socket_));
   socket_.bind({to_asio(endpoint_).address(), 0});
   socket_.non_blocking(true);
   endpoint_.port = socket_.local_endpoint().port();
@@ -104,7 +104,7 @@ void DatagramPort::handle_datagram(ByteView bytes) {
 
 void DatagramPort::complain(std::string_view why) {
   if (!std::exchange(has_complained_, true)) {
-    spdlog::warn("refused a program's datagram: {}", why);
+    log_warning("refused a program's datagram: {}", why);
   }
 }
 

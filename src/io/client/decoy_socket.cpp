@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <cerrno>
 
+#include "io/client/embedder.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 
@@ -77,14 +78,12 @@ DecoySocket::DecoySocket(asio::io_context& io, Loop& loop, client::SocketId id,
 void DecoySocket::connect(std::span<const IpAddress> sources,
                           std::function<void(const IpAddress&)> connected) {
   const auto source = std::ranges::find(sources, decoy_.address.is_v4(), &IpAddress::is_v4);
-  std::error_code cannot_open;
-  socket_.open(to_asio(decoy_).protocol(), cannot_open);
-  if (!cannot_open && loop_.core().connects_as_browser()) {
+  const bool is_open = open_outward(socket_, to_asio(decoy_).protocol());
+  if (is_open && loop_.core().connects_as_browser()) {
     os::prepare_as_browser(handle_of(socket_));
   }
   // Unbound, a flow of the other family could leave by a link that the user means to avoid.
-  if (cannot_open ||
-      (source == sources.end() ? !sources.empty() : !bind_address(socket_, *source))) {
+  if (!is_open || (source == sources.end() ? !sources.empty() : !bind_address(socket_, *source))) {
     asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
       loop_.core().handle_closed(id_, now());
       loop_.settle();

@@ -1,12 +1,12 @@
 #include "io/client/device_service.hpp"
 
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
 
 #include <asio/ip/host_name.hpp>
 
 #include "device/device.hpp"
 #include "io/client/dns_connection.hpp"
+#include "io/client/embedder.hpp"
 #include "io/client/name_lookup.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/client/tun.hpp"
@@ -47,7 +47,7 @@ bool reserve_addresses(const Path& file, uint32_t end) {
     write_file(file, std::to_string(end), Access::kPrivate);
     return true;
   } catch (const Error& error) {
-    spdlog::warn("new names cannot be looked up: {}", error.what());
+    log_warning("new names cannot be looked up: {}", error.what());
     return false;
   }
 }
@@ -55,7 +55,9 @@ bool reserve_addresses(const Path& file, uint32_t end) {
 asio::ip::tcp::acceptor listen_on_device(asio::io_context& io) {
   const IpAddress own = device::address_from(device::kOwn);
   try {
-    return {io, to_asio({own, 0}), false};
+    asio::ip::tcp::acceptor acceptor(io, to_asio({own, 0}), false);
+    os::keep_from_children(handle_of(acceptor));
+    return acceptor;
   } catch (const std::system_error& error) {
     throw Error("cannot listen on {}, which must be the TUN device's address: {}", own.to_string(),
                 error.code().message());
@@ -86,7 +88,7 @@ class DeviceService : private device::Host {
               settings.most_connections),
         tun_(Tun::open(io, settings.descriptor,
                        std::bind_front(&DeviceService::handle_packet, this), [&io] {
-                         spdlog::info("the device has been removed");
+                         log_info("the device has been removed");
                          io.stop();
                        })) {
     accept();
@@ -156,6 +158,7 @@ class DeviceService : private device::Host {
   }
 
   void serve(Socket socket, const Endpoint& peer) {
+    os::keep_from_children(handle_of(socket));
     const auto accepted = core_.accept(peer);
     if (!accepted) {
       std::error_code ignored;
@@ -204,9 +207,8 @@ class DeviceService : private device::Host {
   const device::SearchList& search_list() override {
     try {
       search_list_ = {read_file("/etc/resolv.conf"), asio::ip::host_name()};
-    } catch (const Error& error) {
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
       // Android has no such file. With no descriptor to spare, the last list is the best.
-      spdlog::debug("{}", error.what());
     }
     return search_list_;
   }

@@ -6,7 +6,7 @@
 namespace refract::io {
 
 struct DeviceSettings {
-  // A TUN device's, which the service then owns.
+  // A TUN device's, of which the service takes a copy.
   int descriptor = -1;
   size_t most_connections = 0;
   // Called before each new stream.

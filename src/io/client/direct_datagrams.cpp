@@ -1,5 +1,6 @@
 #include "io/client/direct_datagrams.hpp"
 
+#include "io/client/embedder.hpp"
 #include "io/client/loop.hpp"
 #include "io/system/clock.hpp"
 
@@ -36,10 +37,9 @@ bool DirectDatagrams::send_from(size_t socket, const Endpoint& to, ByteView payl
   std::error_code error;
   if (!ports_.contains(socket)) {
     const auto port = std::make_shared<Port>(Port{Udp::socket(io_), descriptors_.take()});
-    if (!port->permit) {
+    if (!port->permit || !open_outward(port->socket, peer.protocol())) {
       return false;
     }
-    port->socket.open(peer.protocol(), error);
     port->socket.non_blocking(true, error);
     port->socket.bind({peer.protocol(), 0}, error);
     if (error) {

@@ -1,10 +1,9 @@
 #include "io/client/direct_lookup.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <asio/post.hpp>
 
 #include "device/addresses.hpp"
+#include "io/client/embedder.hpp"
 #include "io/client/loop.hpp"
 #include "io/client/name_lookup.hpp"
 
@@ -26,10 +25,10 @@ void look_up_direct(const asio::any_io_executor& executor, const device::DirectR
       }
     }
     if (allowed.empty() && !answers.empty()) {
-      spdlog::warn("cannot reach a direct site: {}",
-                   device::is_made_up(from_asio({answers[0], port}).address)
-                       ? "this machine's DNS service has kept the device's answer. Try again"
-                       : "its name leads to a local address, for which there is no rule");
+      log_warning("cannot reach a direct site: {}",
+                  device::is_made_up(from_asio({answers[0], port}).address)
+                      ? "this machine's DNS service has kept the device's answer. Try again"
+                      : "its name leads to a local address, for which there is no rule");
     }
     found(allowed);
   };

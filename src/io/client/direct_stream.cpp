@@ -2,6 +2,7 @@
 
 #include <asio/post.hpp>
 
+#include "io/client/embedder.hpp"
 #include "io/client/loop.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
@@ -45,12 +46,12 @@ void DirectStream::try_next(Ending otherwise) {
     return;
   }
   hang_up();
-  // If it cannot be opened, the attempt below fails alike.
-  std::error_code failure;
-  socket().open(untried_.back().protocol(), failure);
-  if (!failure) {
-    os::prepare_stream(handle_of(socket()));
+  if (!open_outward(socket(), untried_.back().protocol())) {
+    untried_.pop_back();
+    try_next(was_refused_ ? Ending::kRefused : Ending::kUnreachable);
+    return;
   }
+  os::prepare_stream(handle_of(socket()));
   socket().async_connect(untried_.back(), [this, self = shared(this)](std::error_code error) {
     dial_timer_.cancel();
     // A site that accepts and resets at once may have sent bytes in between.

@@ -1,7 +1,5 @@
 #include "io/client/name_lookup.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -10,6 +8,7 @@
 #include <thread>
 
 #include "device/rules.hpp"
+#include "io/client/embedder.hpp"
 #include "io/client/upstream_lookup.hpp"
 #include "wire/time.hpp"
 
@@ -91,12 +90,13 @@ class Lookups : public asio::execution_context::service {
 
   void start(const asio::any_io_executor& executor, const Question& question,
              const Hosts& servers) {
-    std::thread([this, executor, question, servers, door = door_] {
+    std::thread([this, executor, question, servers, door = door_, embedder = Embedder::current()] {
+      Embedder::adopt_thread(embedder);
       Answer answer;
       try {
         answer = servers.empty() ? resolve(question) : ask_upstream(servers, question);
-      } catch (const std::system_error& error) {
-        spdlog::debug("cannot look up a name: {}", error.what());
+      } catch (const std::system_error&) {
+        answer = std::nullopt;
       }
       if (const std::lock_guard lock(door->mutex); door->is_open) {
         asio::post(executor, [=, this] { finish(executor, question, answer, !servers.empty()); });

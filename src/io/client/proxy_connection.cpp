@@ -1,7 +1,6 @@
 #include "io/client/proxy_connection.hpp"
 
-#include <spdlog/spdlog.h>
-
+#include "io/client/embedder.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "wire/invariant.hpp"
@@ -120,7 +119,7 @@ void ProxyConnection::shake_hands() {
   handshake_.handle_input(input);
   const Bytes output = handshake_.poll_output();
   if (handshake_.state() == State::kFailed) {
-    spdlog::warn("refused a program's request: {}", handshake_.error());
+    log_warning("refused a program's request: {}", handshake_.error());
     refuse(output);
     return;
   }
@@ -208,7 +207,7 @@ bool ProxyConnection::open_port() {
     port_ = std::make_shared<DatagramPort>(loop_, socket(), entrance_, handshake_.datagram_source(),
                                            handshake_.has_password());
   } catch (const std::system_error& error) {
-    spdlog::warn("cannot open a UDP port for a program: {}", error.what());
+    log_warning("cannot open a UDP port for a program: {}", error.what());
   }
   return port_ != nullptr;
 }
@@ -291,7 +290,7 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
     now() >= upload_due_ ? answer(http.stop_waiting()) : wake_by(upload_due_);
   }
   if (http.is_malformed() && !std::exchange(malformed_, true)) {
-    spdlog::warn("reset a connection: the chunks of a program's HTTP request are malformed");
+    log_warning("reset a connection: the chunks of a program's HTTP request are malformed");
     end_.cut();
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Whether a bundle is from the publisher that the user means. Both throw Error if it is not.
+// Whether a bundle is from the publisher that the user means. Throws Error if it is not.
 
 #include "config/bundle.hpp"
 
@@ -8,8 +8,5 @@ namespace refract::io {
 
 // `expected` is a fingerprint as a person copies one: in any letter case, with any separators.
 void check_publisher(const config::Bundle& bundle, std::string_view expected);
-
-// Asks at the terminal. With none, nobody has confirmed it.
-void ask_about_publisher(const config::Bundle& bundle);
 
 }  // namespace refract::io

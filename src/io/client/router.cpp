@@ -1,8 +1,8 @@
 #include "io/client/router.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <asio/post.hpp>
+
+#include "io/client/embedder.hpp"
 
 namespace refract::io {
 
@@ -13,10 +13,10 @@ using tunnel::Ending;
 bool Router::admits(Entrance entrance, std::string_view host) {
   const bool is_admitted = rules_.admits(entrance, host);
   if (!is_admitted && explained_.insert(entrance).second) {
-    spdlog::warn(entrance == Entrance::kMain
-                     ? "refused a direct site, by which a page in the tunnel could learn your "
-                       "address. Open it in another browser, at the proxy for direct sites"
-                     : "the proxy for direct sites refused a site that has no rule");
+    log_warning("{}", entrance == Entrance::kMain
+                          ? "refused a direct site, by which a page in the tunnel could learn your "
+                            "address. Open it in another browser, at the proxy for direct sites"
+                          : "the proxy for direct sites refused a site that has no rule");
   }
   return is_admitted;
 }

@@ -1,23 +1,27 @@
 #include "io/client/saver.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <asio/post.hpp>
+
+#include "io/client/embedder.hpp"
 
 namespace refract::io {
 namespace {
 
-bool works(const std::function<void()>& write, spdlog::level::level_enum level) {
+bool works(const std::function<void()>& write, bool warns) {
   try {
     write();
     return true;
   } catch (const std::exception& error) {
-    spdlog::log(level, "{}. It will be tried again", error.what());
+    if (warns) {
+      log_warning("{}. It will be tried again", error.what());
+    }
     return false;
   }
 }
 
 }  // namespace
+
+Saver::Saver() { asio::post(disk_, std::bind_front(Embedder::adopt_thread, Embedder::current())); }
 
 Saver::~Saver() {
   retry();
@@ -27,7 +31,7 @@ Saver::~Saver() {
 void Saver::save(std::string name, std::function<void()> write) {
   asio::post(disk_, [this, name = std::move(name), write = std::move(write)] {
     const bool was_owed = owed_.erase(name) > 0;
-    if (!works(write, was_owed ? spdlog::level::debug : spdlog::level::warn)) {
+    if (!works(write, !was_owed)) {
       owed_.emplace(name, write);
     }
   });
@@ -35,7 +39,7 @@ void Saver::save(std::string name, std::function<void()> write) {
 
 void Saver::retry() {
   asio::post(disk_, [this] {
-    std::erase_if(owed_, [](const auto& owed) { return works(owed.second, spdlog::level::debug); });
+    std::erase_if(owed_, [](const auto& owed) { return works(owed.second, false); });
   });
 }
 

@@ -11,6 +11,7 @@ namespace refract::io {
 // A write that throws stays owed until it works, or until a later one of its name replaces it.
 class Saver {
  public:
+  Saver();
   // Makes a last try at what is owed.
   ~Saver();
 

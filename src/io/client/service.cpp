@@ -1,30 +1,26 @@
 #include "io/client/service.hpp"
 
 #include <absl/container/btree_map.h>
-#include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <asio/post.hpp>
-#include <asio/signal_set.hpp>
-#include <csignal>
 #include <fstream>
 #include <list>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "io/client/decoy_socket.hpp"
 #include "io/client/device_service.hpp"
+#include "io/client/embedder.hpp"
 #include "io/client/nat64.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/client/saver.hpp"
 #include "io/client/source_watch.hpp"
 #include "io/client/spending.hpp"
+#include "io/client/status_text.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "io/system/roots.hpp"
 #include "io/system/yardstick.hpp"
 #include "wire/error.hpp"
-#include "wire/invariant.hpp"
 
 namespace refract::io {
 namespace {
@@ -40,54 +36,6 @@ constexpr Duration kAcceptRetry = 100ms;
 // Enough to start a visit that tells the relay, if none under way has room.
 constexpr Duration kStopInterval = 20ms;
 constexpr size_t kMostThroughDevice = 2048;
-
-std::string_view describe(Status status) {
-  switch (status) {
-    case Status::kConnecting:
-      return "connecting";
-    case Status::kConnected:
-      return "connected";
-    case Status::kLittleRoom:
-      return "little room: a relay answers, but the decoys that work from this network carry so "
-             "little that pages are slow, and some may fail. Try another network, or a newer "
-             "bundle";
-    case Status::kNoRoom:
-      return "no room: a relay answers, but no decoy that works from this network can carry a "
-             "page, so connections are refused until one does. Try another network, or a newer "
-             "bundle";
-    case Status::kPagesWait:
-      return "pages wait: the station is crowded. Messages pass, and pages and files take turns";
-    case Status::kNoDecoy:
-      return "no decoy: the bundle's sites have asked not to be used. Get a newer bundle";
-    case Status::kNoStation:
-      return "no station on this network: the decoys answer, but no relay has yet. Either no route "
-             "to them passes a station, or it takes no new users for now, or HTTPS scanning or a "
-             "tool such as GoodbyeDPI alters the connections too much, or the clock is a day off. "
-             "Try later, without such tools, on another network, or with a newer bundle";
-    case Status::kStationBusy:
-      return "station busy or away: it has answered on this network, but takes no connection now. "
-             "Leave this program running, and it goes on trying. If that lasts for an hour, try "
-             "another network, or a newer bundle";
-    case Status::kSlowNetwork:
-      return "slow network: handshakes take longer than a station waits. Pause other uploads and "
-             "downloads on this connection, or try another network";
-    case Status::kIntercepted:
-      return "intercepted: something answers in the decoys' place, with a certificate that is not "
-             "theirs. Log in to this network if it has a sign-in page, or switch off HTTPS "
-             "scanning in your antivirus or proxy";
-    case Status::kHandshakesFail:
-      return "handshakes fail: connections to the decoys open, and are then cut, altered or left "
-             "unanswered for seconds. Log in to this network if it has a sign-in page, pause other "
-             "uploads, switch off any tool that rewrites them, or try another network or a newer "
-             "bundle";
-    case Status::kNoNetwork:
-      return "no network: none of the decoys can be reached, or none within seconds";
-    case Status::kClockWrong:
-      return "clock wrong: this computer's date does not fit the bundle or the decoys' "
-             "certificates. Set the clock, or get a newer bundle if it is right";
-  }
-  return {};
-}
 
 nlohmann::ordered_json flow_line(const DecoySocket& socket, const client::FlowReport& report) {
   return {{"client_ip", socket.local()->address.to_string()},
@@ -107,7 +55,7 @@ Duration clock_offset() { return wall_now().time_since_epoch() - now().time_sinc
 // Programs' connections must leave descriptors for the flows that carry them.
 size_t descriptors_for_programs() {
   constexpr size_t kForFlows = 280;
-  const size_t limit = os::raise_descriptor_limit();
+  const size_t limit = os::descriptor_limit();
   return limit - std::min(kForFlows, limit / 2);
 }
 
@@ -121,11 +69,13 @@ struct Listener {
   Descriptors::Permit permit;
 };
 
-class Service : private client::Host {
+class AsioService final : public Service, private client::Host {
  public:
-  Service(const config::Bundle& bundle, const std::optional<config::Bundle>& former,
-          const StateFolder& state, const ClientSettings& settings)
+  AsioService(const config::Bundle& bundle, const std::optional<config::Bundle>& former,
+              const StateFolder& state, const ClientSettings& settings,
+              std::function<void(const ClientReport&)> report)
       : state_(state),
+        report_(std::move(report)),
         password_(settings.password),
         sources_(settings.sources),
         spending_(state.read(Note::kSpent), settings.daily_cap),
@@ -138,9 +88,6 @@ class Service : private client::Host {
              to_bytes(as_bytes(state.read(Note::kBundlePart)))},
             *this, random_, now()),
         loop_(io_, core_, settings.direct, *descriptors_) {
-    for (const int signal : os::stop_signals()) {
-      signals_.add(signal);
-    }
     // The former bundle is about to be forgotten, and then only the notes have what is withdrawn.
     if (const auto learned = former ? core_.poll_learned() : std::nullopt) {
       const auto save = [this, learned] { state_.save(Note::kDecoys, as_text(*learned)); };
@@ -159,6 +106,81 @@ class Service : private client::Host {
     }
   }
 
+  asio::io_context& io() override { return io_; }
+
+  std::optional<Endpoint> open(const ClientSettings& settings) override {
+    if (!settings.flow_log.empty()) {
+      log_flows(settings.flow_log);
+    }
+    if (settings.direct.size() > 0) {
+      log_info("rules for direct sites: {}. This network sees what goes to those",
+               settings.direct.size());
+    }
+    try {
+      if (settings.direct_listen) {
+        log_info("the proxy for direct sites is at {}",
+                 listen(*settings.direct_listen, Entrance::kForDirectSites).to_string());
+      }
+    } catch (const Error& error) {
+      log_warning("no direct site is served: {}", error.what());
+    }
+    if (settings.tun) {
+      device_ = serve_device(io_, loop_, state_, random_,
+                             {*settings.tun, through_device_, [this] { notice_sleep(); }});
+      log_info("serving the whole device");
+    }
+    if (!settings.listen) {
+      return std::nullopt;
+    }
+    const Endpoint proxy = listen(*settings.listen, Entrance::kMain);
+    log_info("SOCKS5 and HTTP CONNECT proxy at {}", proxy.to_string());
+    return proxy;
+  }
+
+  void run() override {
+    // Now, since programs' connections may take every descriptor.
+    os::prepare_insight();
+    spending_.update(local_date(), core_.spent());
+    status_changed(core_.status());
+    keep_notes();
+    io_.run();
+    for (const auto& [id, socket] : sockets_) {
+      socket->report_traffic();
+    }
+    take_notes();
+    log_info("{}", spending_.describe());
+  }
+
+  // A relay that is not told takes this for an outage, and keeps the destinations waiting.
+  void take_leave() override {
+    stop_by_ = now() + kLongestStop;
+    core_.leave(now());
+    loop_.settle();
+    await_farewell();
+  }
+
+  void handle_network_change() override {
+    core_.handle_network_change(now());
+    loop_.settle();
+  }
+
+  void set_daily_cap(std::optional<uint64_t> bytes) override {
+    spending_.set_cap(bytes);
+    keep_notes();
+  }
+
+  void serve(Socket connection) override {
+    // The program's end is a descriptor of this process too.
+    const std::array permits{descriptors_->take(), descriptors_->take()};
+    if (permits.back()) {
+      notice_sleep();
+      std::make_shared<ProxyConnection>(loop_, std::move(connection), "", [permits] {
+      })->start(Entrance::kMain);
+      loop_.settle();
+    }
+  }
+
+ private:
   void log_flows(const Path& path) {
     flow_log_.open(path, std::ios::app);
     if (!flow_log_) {
@@ -170,6 +192,7 @@ class Service : private client::Host {
     asio::ip::tcp::acceptor& acceptor = listeners_.emplace_back(io_, entrance).acceptor;
     try {
       acceptor.open(to_asio(address).protocol());
+      os::keep_from_children(handle_of(acceptor));
       os::prepare_listener(handle_of(acceptor));
       acceptor.bind(to_asio(address));
       acceptor.listen();
@@ -182,34 +205,6 @@ class Service : private client::Host {
     }
     accept();
     return from_asio(acceptor.local_endpoint());
-  }
-
-  void attach(int tun) {
-    device_ = serve_device(io_, loop_, state_, random_,
-                           {tun, through_device_, [this] { notice_sleep(); }});
-    spdlog::info("serving the whole device");
-  }
-
-  void run() {
-    signals_.async_wait([this](std::error_code, int) { take_leave(); });
-    status_changed(core_.status());
-    keep_notes();
-    io_.run();
-    for (const auto& [id, socket] : sockets_) {
-      socket->report_traffic();
-    }
-    take_notes();
-    spdlog::info("{}", spending_.describe());
-  }
-
- private:
-  // A relay that is not told takes this for an outage, and keeps the destinations waiting.
-  // Further signals change nothing, since one stop often comes as two.
-  void take_leave() {
-    stop_by_ = now() + kLongestStop;
-    core_.leave(now());
-    loop_.settle();
-    await_farewell();
   }
 
   void await_farewell() {
@@ -229,7 +224,11 @@ class Service : private client::Host {
     core_.set_allowance(spending_.allowance(), now());
     loop_.settle();
     notes_due_.expires_after(kNoteInterval);
-    notes_due_.async_wait([this](std::error_code) { keep_notes(); });
+    notes_due_.async_wait([this](std::error_code cancelled) {
+      if (!cancelled) {
+        keep_notes();
+      }
+    });
   }
 
   void take_notes() {
@@ -247,6 +246,15 @@ class Service : private client::Host {
     spending_.update(local_date(), core_.spent());
     if (std::exchange(saved_spending_, spending_.store()) != spending_.store()) {
       saver_.save("spent", [this, text = saved_spending_] { state_.save(Note::kSpent, text); });
+    }
+    report(core_.status());
+  }
+
+  void report(Status status) {
+    const ClientReport latest{status, status == Status::kPagesWait ? wait_ : 0s, spending_.today(),
+                              spending_.cap()};
+    if (std::exchange(reported_, latest) != latest) {
+      report_(latest);
     }
   }
 
@@ -271,6 +279,7 @@ class Service : private client::Host {
         listener.retry.async_wait([this, &listener](std::error_code) { await_program(listener); });
         return;
       }
+      os::keep_from_children(handle_of(socket));
       notice_sleep();
       std::make_shared<ProxyConnection>(loop_, std::move(socket), password_,
                                         [permit = std::exchange(listener.permit, nullptr)] {})
@@ -315,40 +324,43 @@ class Service : private client::Host {
   Duration reaction_time() override { return loop_.lateness(); }
 
   void status_changed(Status status) override {
-    spdlog::info("{}", describe(status));
+    log_info("{}", describe(status));
     nat64_.set_needed(status == Status::kNoNetwork || status == Status::kNoStation);
+    report(status);
   }
 
   void saves_data() override {
-    spdlog::info(
+    log_info(
         "saving data: no decoy with light visits serves this network, so chats and notifications "
         "may wait up to 40 s. --idle-budget lifts that");
   }
 
   void avoids_bursts() override {
-    spdlog::info(
+    log_info(
         "avoiding bursts: this network seems to block a site after several connections at once, so "
         "pages will be slower. On such a network, start with --spacing {}",
         client::BanWatch::kSafeSpacing / 1ms);
   }
 
   void upload_is_costly(double megabytes) override {
-    spdlog::warn(
+    log_warning(
         "costly upload: each megabyte that you send now takes about {:.0f} MB of data. "
         "Cancel it in your program if that is too much",
         megabytes);
   }
 
   void turn_expected(Duration wait) override {
-    spdlog::info("your turn comes in about {} s", wait / 1s);
+    log_info("your turn comes in about {} s", wait / 1s);
+    wait_ = wait;
+    report(core_.status());
   }
 
   void bundle_refused(std::string_view cause) override {
-    spdlog::warn("a relay sent a bundle that cannot be used, so the present one stays: {}", cause);
+    log_warning("a relay sent a bundle that cannot be used, so the present one stays: {}", cause);
   }
 
   void bundle_refreshed(std::string_view text) override {
-    spdlog::info("received a newer bundle");
+    log_info("received a newer bundle");
     // First, since only the notes have the sites and addresses that this bundle withdraws.
     take_notes();
     saver_.save("bundle", [this, text = std::string(text)] { state_.save_refreshed(text); });
@@ -360,6 +372,9 @@ class Service : private client::Host {
   }
 
   const StateFolder& state_;
+  std::function<void(const ClientReport&)> report_;
+  ClientReport reported_;
+  Duration wait_{};
   std::string password_;
   std::vector<IpAddress> sources_;
   Spending spending_;
@@ -367,14 +382,11 @@ class Service : private client::Host {
   // The device counts its programs' connections itself.
   size_t through_device_;
   asio::io_context io_{1};
-  // Before the saver, so that a second signal does not cut its last writes.
-  asio::signal_set signals_{io_};
   Saver saver_;
   crypto::Random random_ = system_random();
   Nat64 nat64_{io_, [this] {
-                 spdlog::info("this network has no IPv4, so decoys are reached through its NAT64");
-                 core_.handle_network_change(now());
-                 loop_.settle();
+                 log_info("this network has no IPv4, so decoys are reached through its NAT64");
+                 handle_network_change();
                }};
   client::Client core_;
   std::shared_ptr<Descriptors> descriptors_ =
@@ -393,52 +405,13 @@ class Service : private client::Host {
   std::shared_ptr<void> device_;
 };
 
-// Port 0 stands for any that is free.
-Endpoint next_port(Endpoint proxy) {
-  if (proxy.port == UINT16_MAX) {
-    throw Error("no port follows {}, so give --listen a lower one", proxy.port);
-  }
-  proxy.port += proxy.port == 0 ? 0 : 1;
-  return proxy;
-}
-
 }  // namespace
 
-void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings) {
-  std::unique_ptr<Service> service;
-  state.admit(bundle, wall_now(), [&](const config::Bundle& admitted) {
-    service = std::make_unique<Service>(admitted, state.replaced_by(bundle), state, settings);
-  });
-  if (!settings.flow_log.empty()) {
-    service->log_flows(settings.flow_log);
-  }
-  survive_broken_invariants();
-  if (settings.direct_proxy_after) {
-    spdlog::info("rules for direct sites: {}. This network sees what goes to those",
-                 settings.direct.size());
-    try {
-      const auto proxy =
-          service->listen(next_port(*settings.direct_proxy_after), Entrance::kForDirectSites);
-      spdlog::info("the proxy for direct sites is at {}", proxy.to_string());
-    } catch (const Error& error) {
-      spdlog::warn("no direct site is served: {}", error.what());
-    }
-  }
-  if (settings.tun) {
-    service->attach(*settings.tun);
-  }
-  if (settings.listen) {
-    settings.listening(service->listen(*settings.listen, Entrance::kMain));
-  }
-  if (settings.exit_with_stdin) {
-    std::thread([] {
-      // Not getchar(), whose lock musl's exit() would wait for.
-      for (char ignored = 0; read(STDIN_FILENO, &ignored, 1) > 0;) {
-      }
-      std::raise(SIGTERM);
-    }).detach();
-  }
-  service->run();
+std::unique_ptr<Service> Service::make(const config::Bundle& bundle,
+                                       const std::optional<config::Bundle>& former,
+                                       const StateFolder& state, const ClientSettings& settings,
+                                       std::function<void(const ClientReport&)> report) {
+  return std::make_unique<AsioService>(bundle, former, state, settings, std::move(report));
 }
 
 }  // namespace refract::io

@@ -1,47 +1,36 @@
 #pragma once
 
-#include <functional>
-#include <optional>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 
-#include "client/planning/scheduler.hpp"
-#include "device/rules.hpp"
+#include "io/client/settings.hpp"
 #include "io/client/state_folder.hpp"
 
 namespace refract::io {
 
-struct ClientSettings {
-  // Where the proxy is served, if it is.
-  std::optional<Endpoint> listen;
-  // The descriptor of a TUN device to serve.
-  std::optional<int> tun;
-  // These sites cost no cover, and see the user's own address. None by default, since the censor
-  // sees them too. Add those that refuse foreign visitors. See journal/decisions/whole-device.md.
-  device::DirectRules direct;
-  // If there are any, their proxy is served at the port after this.
-  std::optional<Endpoint> direct_proxy_after;
-  // Keeps other programs and machines from using the proxy; that gain is not measured. Empty by
-  // default, since Chromium cannot give a SOCKS password. Set it on a shared machine; beyond
-  // loopback it is required. See journal/bugs/open/0044-local-exposures.md.
-  std::string password;
-  client::Scheduler scheduler;
-  // In bytes on the wire. A fast download passed it by 0.3 and 2.2 MB. Off, since it cuts the user
-  // off until midnight. Set it on a metered link. See journal/bugs/fixed/0115-cap-passed.md.
-  std::optional<uint64_t> daily_cap;
-  // One JSON line for each flow that ends, which shows why flows stay plain; that gain is not
-  // measured. Empty by default, since it leaves a record of use on the disk. Set it to trace a
-  // fault, as the lab does. It has no journal entry.
-  Path flow_log;
-  // Lets Tor end the client, and is on when Tor asks for it. Off otherwise, since a service has no
-  // standard input. There is no gain to measure. See journal/runs/review.md.
-  bool exit_with_stdin = false;
-  // If there are any, flows leave only from these.
-  std::vector<IpAddress> sources;
-  // Told the proxy's address once it accepts connections.
-  std::function<void(const Endpoint&)> listening;
-};
+// The client's core with its sockets, timers and stored state. Once run() has begun, call it only
+// from handlers on io().
+class Service {
+ public:
+  // `former` is the bundle of the last run, if this one is newer. `state` must outlive
+  // the result. Throws Error if the bundle is of no use.
+  static std::unique_ptr<Service> make(const config::Bundle& bundle,
+                                       const std::optional<config::Bundle>& former,
+                                       const StateFolder& state, const ClientSettings& settings,
+                                       std::function<void(const ClientReport&)> report);
+  virtual ~Service() = default;
 
-// Serves programs until SIGINT, SIGTERM or SIGHUP. `bundle` is its text, for `state` to admit.
-// Throws Error if it cannot start.
-void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings);
+  virtual asio::io_context& io() = 0;
+  // Opens the ports, the device and the flow log. Returns the proxy's address, if it has one.
+  virtual std::optional<Endpoint> open(const ClientSettings& settings) = 0;
+  // Until it has taken its leave, or its device is removed.
+  virtual void run() = 0;
+
+  virtual void take_leave() = 0;
+  virtual void handle_network_change() = 0;
+  virtual void set_daily_cap(std::optional<uint64_t> bytes) = 0;
+  // Serves a connection from within the process, as the proxy would with no password.
+  virtual void serve(asio::ip::tcp::socket connection) = 0;
+};
 
 }  // namespace refract::io

@@ -2,6 +2,7 @@
 
 #include <asio/ip/udp.hpp>
 
+#include "io/client/embedder.hpp"
 #include "io/client/loop.hpp"
 
 namespace refract::io {
@@ -10,8 +11,12 @@ namespace refract::io {
 std::optional<IpAddress> source_for(asio::io_context& io, const Endpoint& destination) {
   const auto remote = to_asio(destination);
   asio::ip::udp::socket probe(io);
+  const asio::ip::udp::endpoint target(remote.address(), remote.port());
+  if (!open_outward(probe, target.protocol())) {
+    return std::nullopt;
+  }
   std::error_code error;
-  probe.connect({remote.address(), remote.port()}, error);
+  probe.connect(target, error);
   if (error) {
     return std::nullopt;
   }

@@ -1,9 +1,10 @@
 #include "io/client/spending.hpp"
 
 #include <fmt/chrono.h>
-#include <spdlog/spdlog.h>
 
 #include <sstream>
+
+#include "io/client/embedder.hpp"
 
 namespace refract::io {
 namespace {
@@ -43,12 +44,12 @@ void Spending::update(const std::string& today, uint64_t spent) {
     by_day_.erase(by_day_.begin());
   }
   if (std::exchange(was_capped_, is_capped()) != is_capped()) {
-    spdlog::warn("{}. {}", describe(),
-                 is_capped()
-                     ? "Connections are refused until midnight, or until you raise --daily-cap"
-                     : "Connections are served again");
+    log_warning("{}. {}", describe(),
+                is_capped()
+                    ? "Connections are refused until midnight, or until you raise --daily-cap"
+                    : "Connections are served again");
   } else if (today_ - logged_ >= std::max(kLogStep, logged_ / 4)) {
-    spdlog::info("{}", describe());
+    log_info("{}", describe());
   } else {
     return;
   }
@@ -56,7 +57,9 @@ void Spending::update(const std::string& today, uint64_t spent) {
 }
 
 uint64_t Spending::allowance() const {
-  return cap_ ? run_ + *cap_ - std::min(run_ + *cap_, today_) : UINT64_MAX;
+  // A cap beyond this could overflow, and is never reached.
+  constexpr uint64_t kHighestCap = UINT64_MAX / 2;
+  return cap_ && *cap_ < kHighestCap ? run_ + *cap_ - std::min(run_ + *cap_, today_) : UINT64_MAX;
 }
 
 std::string Spending::describe() const {

@@ -15,6 +15,9 @@ class Spending {
 
   // `spent` is all that this run has spent. Logs what the user should know.
   void update(const std::string& today, uint64_t spent);
+  void set_cap(std::optional<uint64_t> daily_cap) { cap_ = daily_cap; }
+  [[nodiscard]] std::optional<uint64_t> cap() const { return cap_; }
+  [[nodiscard]] uint64_t today() const { return today_; }
   // What this run may have spent in all before it must stop for the day.
   [[nodiscard]] uint64_t allowance() const;
 

@@ -1,6 +1,5 @@
 #include "io/client/state_folder.hpp"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -9,6 +8,7 @@
 #include <thread>
 
 #include "client/decoys/refresh.hpp"
+#include "io/client/embedder.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "wire/error.hpp"
@@ -56,7 +56,7 @@ std::vector<std::pair<Path, config::Bundle>> refreshed_bundles(const Path& folde
         bundles.emplace_back(path, std::move(*bundle));
       }
     } catch (const Error& error) {
-      spdlog::warn("{}. It is left out", error.what());
+      log_warning("{}. It is left out", error.what());
     }
   }
   std::ranges::sort(bundles, std::greater(), [](const auto& each) { return each.second.serial; });
@@ -136,8 +136,8 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
       if (choices.size() == 1) {
         throw;
       }
-      spdlog::warn("{} cannot be used ({}). It is left out", choices.back().first.string(),
-                   error.what());
+      log_warning("{} cannot be used ({}). It is left out", choices.back().first.string(),
+                  error.what());
     }
   }
   if (given != offered) {
@@ -147,11 +147,11 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
       if (!given) {
         throw;
       }
-      spdlog::warn("{}. The last bundle goes on pinning the publisher", error.what());
+      log_warning("{}. The last bundle goes on pinning the publisher", error.what());
     }
   }
-  spdlog::info("publisher {}{}", config::fingerprint(offered.publisher),
-               given ? "" : " (first use: from now on only this publisher is accepted)");
+  log_info("publisher {}{}", config::fingerprint(offered.publisher),
+           given ? "" : " (first use: from now on only this publisher is accepted)");
   return choices.back().second;
 }
 
@@ -213,7 +213,7 @@ std::string StateFolder::read_or_do_without(const Path& path) {
   try {
     return read_file(path);
   } catch (const Error& error) {
-    spdlog::warn("{}. It is left out", error.what());
+    log_warning("{}. It is left out", error.what());
     return "";
   }
 }

@@ -16,6 +16,7 @@ class Tun {
   static int receive_descriptor(const Path& socket);
   // A descriptor of /dev/net/tun that has no device yet is attached to refract0.
   static void prepare(int descriptor);
+  // Takes a copy of the descriptor.
   static std::unique_ptr<Tun> open(asio::io_context& io, int descriptor,
                                    const std::function<void(ByteView)>& arrived,
                                    const std::function<void()>& removed);

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "device/dns.hpp"
+#include "io/client/embedder.hpp"
 #include "wire/time.hpp"
 
 namespace refract::io {
@@ -30,7 +31,11 @@ Found ask_by_tcp(const asio::ip::address& server, ByteView query) {
     return error ? 0 : 2 + (size < 2 ? 0 : Reader(answer).u16()) - size;
   };
   Found found;
-  socket.async_connect({server, device::kDnsPort}, [&](std::error_code error) {
+  const asio::ip::tcp::endpoint target(server, device::kDnsPort);
+  if (!open_outward(socket, target.protocol())) {
+    return found;
+  }
+  socket.async_connect(target, [&](std::error_code error) {
     asio::write(socket, asio::buffer(framed), error);
     asio::async_read(socket, asio::dynamic_buffer(answer), missing, [&](std::error_code, size_t) {
       found = device::read_answer(Reader(answer).prefixed(2), query);
@@ -48,8 +53,12 @@ Found ask(Hosts& servers, ByteView query) {
   std::list<asio::ip::udp::socket> sockets;
   for (size_t tries = 0; tries < kTries * servers.size(); ++tries) {
     asio::ip::udp::socket& socket = sockets.emplace_back(io);
+    const asio::ip::udp::endpoint target(servers[tries % servers.size()], device::kDnsPort);
+    if (!open_outward(socket, target.protocol())) {
+      continue;
+    }
     std::error_code error;
-    socket.connect({servers[tries % servers.size()], device::kDnsPort}, error);
+    socket.connect(target, error);
     socket.send(asio::buffer(query.data(), query.size()), 0, error);
     socket.async_wait(asio::socket_base::wait_read, [](std::error_code) {});
     io.restart();

@@ -40,8 +40,11 @@ void prepare_process();
 // Called after a last error message, which the user must get to read.
 void keep_message_visible();
 void return_large_blocks_when_freed();
-// As far as it goes. Returns the new limit.
-size_t raise_descriptor_limit();
+size_t descriptor_limit();
+// As far as it goes.
+void raise_descriptor_limit();
+// This thread gets none that are sent to the process, and no SIGPIPE.
+void block_signals();
 // Those that ask the program to stop.
 std::vector<int> stop_signals();
 // Whether a question on standard error would be seen, and could be answered.
@@ -58,6 +61,8 @@ uint32_t readiness(int socket);
 // Forgets it, and returns it as a value of errno.
 int take_error(int socket);
 
+// A program that this process starts does not inherit it, and so cannot hold it open.
+void keep_from_children(int socket);
 // Before bind(). No other program can then listen on the port.
 void prepare_listener(int socket);
 // Makes it one that does not block or delay, and is reset when the process stops in any way.
@@ -87,7 +92,7 @@ extern const Duration kTimeToRead;
 tunnel::Connection::Insight insight(int socket);
 // The same, of the socket on this machine that has these ends.
 tunnel::Connection::Insight insight(const Endpoint& local, const Endpoint& remote);
-// Takes the descriptor that a further thread needs for that.
+// Takes the descriptor that this thread needs for that.
 void prepare_insight();
 // Whose socket on this machine has these ends. Nothing if there is none, or the system does not
 // say.

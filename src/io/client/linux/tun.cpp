@@ -1,5 +1,6 @@
 #include "io/client/tun.hpp"
 
+#include <fcntl.h>
 #include <ifaddrs.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
@@ -20,7 +21,9 @@ class LinuxTun : public Tun {
  public:
   LinuxTun(asio::io_context& io, int descriptor, std::function<void(ByteView)> arrived,
            std::function<void()> removed)
-      : device_(io, descriptor), arrived_(std::move(arrived)), removed_(std::move(removed)) {
+      : device_(io, fcntl(descriptor, F_DUPFD_CLOEXEC, 0)),
+        arrived_(std::move(arrived)),
+        removed_(std::move(removed)) {
     device_.non_blocking(true);
     await_packet();
     // The kernel tells of a removal once, and a little before reads begin to fail.

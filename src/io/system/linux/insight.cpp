@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <asio/ip/tcp.hpp>
 #include <cstring>
@@ -18,13 +19,18 @@ constexpr uint32_t kLoopbackIndex = 1;
 
 // Each thread has its own, so that none takes another's answer or waits for a lock.
 int kernel() {
-  thread_local int fd = -1;
-  fd = fd >= 0 ? fd : socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
-  return fd;
+  struct Owned {
+    ~Owned() {
+      if (fd >= 0) {
+        close(fd);
+      }
+    }
+    int fd = -1;
+  };
+  thread_local Owned own;
+  own.fd = own.fd >= 0 ? own.fd : socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  return own.fd;
 }
-
-// Opened at the start, since programs' connections may take every descriptor.
-const int kOfTheMainThread = kernel();
 
 template <typename Body>
 struct NetlinkMessage {

@@ -21,12 +21,27 @@ void return_large_blocks_when_freed() {
 #endif
 }
 
-size_t raise_descriptor_limit() {
+size_t descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
+}
+
+void block_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  // A thread's own faults must still reach the program's handler of crashes.
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS}) {
+    sigdelset(&signals, fault);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 std::vector<int> stop_signals() {

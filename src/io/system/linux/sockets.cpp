@@ -1,4 +1,5 @@
 #include <absl/container/inlined_vector.h>
+#include <fcntl.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -56,6 +57,8 @@ uint32_t readiness(int socket) {
 }
 
 int take_error(int socket) { return get_option<int>(socket, SOL_SOCKET, SO_ERROR); }
+
+void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
 // Lets it start while an earlier run's connections are still in TIME_WAIT.
 void prepare_listener(int socket) { set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1); }

@@ -45,7 +45,11 @@ void keep_message_visible() {
 void return_large_blocks_when_freed() {}
 
 // Sockets have no limit of their own. This is the number of ports that programs connect from.
-size_t raise_descriptor_limit() { return 16384; }
+size_t descriptor_limit() { return 16384; }
+void raise_descriptor_limit() {}
+
+// Each runs on a thread of its own.
+void block_signals() {}
 
 // SIGBREAK also stands for the closing of the window.
 std::vector<int> stop_signals() { return {SIGINT, SIGTERM, SIGBREAK}; }

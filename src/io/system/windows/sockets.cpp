@@ -67,6 +67,11 @@ uint32_t readiness(int socket) {
 // Whoever has heard of an error has taken its cause too, and the causes come to the same.
 int take_error(int /*socket*/) { return ECONNRESET; }
 
+void keep_from_children(int socket) {
+  SetHandleInformation(reinterpret_cast<HANDLE>(static_cast<SOCKET>(socket)), HANDLE_FLAG_INHERIT,
+                       0);
+}
+
 // Here SO_REUSEADDR would let a second program take the port over.
 void prepare_listener(int socket) { set_option(socket, SOL_SOCKET, SO_EXCLUSIVEADDRUSE, 1); }
 

@@ -1,13 +1,14 @@
-#include "io/client/managed_transport.hpp"
+#include "apps/refract-client/managed_transport.hpp"
 
 #include <absl/strings/str_split.h>
 
 #include <cstdio>
 #include <cstdlib>
 
+#include "wire/address.hpp"
 #include "wire/error.hpp"
 
-namespace refract::io {
+namespace refract {
 namespace {
 
 constexpr const char* kName = "refract";
@@ -56,13 +57,13 @@ std::optional<ManagedTransport> ManagedTransport::from_environment() {
     throw Error("Tor did not ask for the transport \"{}\"", kName);
   }
   ManagedTransport transport;
-  transport.state_ = Path(state) / kName;
+  transport.state_ = io::Path(state) / kName;
   transport.exit_with_stdin_ = variable("TOR_PT_EXIT_ON_STDIN_CLOSE") == "1";
   for (const char* name : {"TOR_PT_OUTBOUND_BIND_ADDRESS_V4", "TOR_PT_OUTBOUND_BIND_ADDRESS_V6"}) {
     std::string text = variable(name);
     std::erase_if(text, [](char letter) { return letter == '[' || letter == ']'; });
-    if (const auto address = IpAddress::parse(text)) {
-      transport.sources_.push_back(*address);
+    if (IpAddress::parse(text)) {
+      transport.sources_.push_back(text);
     } else if (!text.empty()) {
       give_up(fmt::format("ENV-ERROR {} is no address", name));
     }
@@ -70,20 +71,16 @@ std::optional<ManagedTransport> ManagedTransport::from_environment() {
   return transport;
 }
 
-void ManagedTransport::configure(ClientSettings& settings) const {
-  if (!settings.listen) {
-    give_up("ENV-ERROR Tor needs the proxy, so a TUN device needs --listen too");
-  }
-  settings.listen->port = 0;
-  settings.sources = sources_;
-  settings.exit_with_stdin = exit_with_stdin_;
-  settings.listening = [](const Endpoint& address) {
-    say(fmt::format("CMETHOD {} socks5 {}\nCMETHODS DONE", kName, address.to_string()));
-  };
+void ManagedTransport::refuse_without_proxy() {
+  give_up("ENV-ERROR Tor needs the proxy, so a TUN device needs --listen too");
+}
+
+void ManagedTransport::report_proxy(std::string_view address) {
+  say(fmt::format("CMETHOD {} socks5 {}\nCMETHODS DONE", kName, address));
 }
 
 void ManagedTransport::report_failure(std::string_view why) {
   say(fmt::format("CMETHOD-ERROR {} {}\nCMETHODS DONE", kName, why));
 }
 
-}  // namespace refract::io
+}  // namespace refract

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "apps/refract-client/arguments.hpp"
+
+namespace refract {
+
+// Runs one client of the library until a signal stops it, with its log on standard error, and its
+// question at the terminal. It serves Tor, if Tor has started it. Throws Error.
+void run_in_console(const Arguments& arguments);
+
+}  // namespace refract
