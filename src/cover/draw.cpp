@@ -72,6 +72,7 @@ class Composer {
     sort_by_time();
     visit_.preamble = std::min(opening.preamble, opened.server);
     visit_.head = opening.head;
+    visit_.has_window_updates = profile_.window_updates.has_value();
     visit_.ending = end();
     // How a client closes depends on its last call: on whether it has left anything unread.
     last =
@@ -297,6 +298,7 @@ class Composer {
       Step step{.action = beat.action,
                 .joined = beat.joined,
                 .milestones = beat.milestones,
+                .bodiless = beat.bodiless,
                 .size = beat.size};
       step.size += beat.slack == 0 ? 0 : spread(beat.slack);
       if (beat.slack > 0 && side == Side::kClient && redraws()) {

@@ -50,6 +50,7 @@ Profile excerpt(const Profile& profile, std::span<const Recording* const> record
                .first_overlaps = profile.first_overlaps,
                .later_overlap = profile.later_overlap,
                .flight_gaps = profile.flight_gaps,
+               .window_updates = profile.window_updates,
                .cookies = profile.cookies,
                .dates = profile.dates};
   Renumbering gap(profile.gaps, made.gaps);
@@ -78,6 +79,11 @@ Profile excerpt(const Profile& profile, std::span<const Recording* const> record
   if (detail == Detail::kCoarse) {
     std::ranges::for_each(made.gaps, coarsen);
     std::ranges::for_each(made.flight_gaps, coarsen);
+    if (auto& gaps = made.window_updates) {
+      coarsen(gaps->after_part);
+      coarsen(gaps->after_end);
+      coarsen(gaps->between);
+    }
     coarsen(made.cookies);
     coarsen(made.dates);
     return made;

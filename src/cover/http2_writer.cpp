@@ -89,6 +89,10 @@ class Http2Writer final : public RequestWriter {
     });
   }
 
+  [[nodiscard]] bool continues_frame(size_t step) const override {
+    return !parts_of(step).empty() && is_tail(parts_of(step).front());
+  }
+
  private:
   static constexpr size_t kTableSize = NGHTTP2_DEFAULT_HEADER_TABLE_SIZE;
 

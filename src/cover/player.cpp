@@ -1,6 +1,34 @@
 #include "cover/player.hpp"
 
+#include "cover/window_updates.hpp"
+
 namespace refract::cover {
+namespace {
+
+// How many of these steps lie within the client's next `bytes`, `age` into the visit. Some of the
+// bytes are window updates, and nobody knows how many. But a client's flight ends with a record, so
+// the count that leaves a whole number of them over is right. If several do, the last that is due.
+// If none does, the bytes end inside a record, and steps count only if they must have come.
+size_t steps_among_updates(std::span<const Step> steps, uint64_t bytes, Duration age) {
+  // A nominal time may be too late by this much.
+  constexpr Duration kDoubt = 1s;
+  // The connection's, and those of a few streams.
+  constexpr uint64_t kMostAtOnce = 4;
+  const uint64_t most = kMostAtOnce * kWindowUpdateSize * (age / WindowUpdates::kInterval);
+  std::optional<size_t> fitting;
+  size_t certain = 0;
+  for (size_t count = 0;; bytes -= steps[count++].size) {
+    certain = bytes >= most ? count : certain;
+    if (bytes % kWindowUpdateSize == 0 && (!fitting || steps[count - 1].nominal <= age + kDoubt)) {
+      fitting = count;
+    }
+    if (count == steps.size() || steps[count].size == 0 || steps[count].size > bytes) {
+      return fitting.value_or(certain);
+    }
+  }
+}
+
+}  // namespace
 
 size_t Write::size() const {
   size_t total = 0;
@@ -18,6 +46,11 @@ Player::Player(Visit visit, Side side, Instant start) : visit_(std::move(visit))
 }
 
 Player Player::resume(Visit visit, PerSide<uint64_t> offsets, Instant now, Instant began) {
+  if (visit.has_window_updates) {
+    const Duration age = now - std::min(began, now);
+    offsets.client =
+        visit.offset(Side::kClient, steps_among_updates(visit.steps.client, offsets.client, age));
+  }
   PerSide<size_t> counts;
   Unfinished unfinished;
   Duration latest{};
@@ -67,8 +100,24 @@ void Player::handle_record(Instant at) {
   }
 }
 
+void Player::handle_clients_record(size_t size, Instant at) {
+  const std::vector<Step>& steps = visit_.steps.client;
+  const size_t next = position(Side::kClient);
+  if (!visit_.has_window_updates || size != kWindowUpdateSize ||
+      (next < steps.size() && steps[next].size == size)) {
+    handle_record(at);
+  }
+}
+
 void Player::handle_bytes(uint64_t total, Instant at) {
   const Side peer = other(side_);
+  if (visit_.has_window_updates && peer == Side::kClient) {
+    const std::span rest = std::span(visit_.steps.client).subspan(position(peer));
+    const uint64_t bytes = total - std::min(total, peer_bytes_);
+    advance(peer, position(peer) + steps_among_updates(rest, bytes, at - times_.client.front()),
+            at);
+    return;
+  }
   for (const Step& step : std::span(visit_.steps[peer]).subspan(position(peer))) {
     if (step.size == 0 || peer_bytes_ + step.size > total) {
       break;

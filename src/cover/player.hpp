@@ -38,7 +38,9 @@ class Player {
 
   // One whole record arrived from the peer, be it close_notify or one from before the claim.
   void handle_record(Instant at);
-  // For a side that cannot see records: the peer has sent `total` bytes of its script.
+  // The same for a server, which passes over a record of this size if it is a window update.
+  void handle_clients_record(size_t size, Instant at);
+  // For a side that cannot see records: the peer has sent `total` bytes since the script's start.
   void handle_bytes(uint64_t total, Instant at);
   // The peer's FIN or reset, or an alert out of turn. Only the closing steps are left.
   void handle_close(Instant at);
@@ -76,6 +78,7 @@ class Player {
   [[nodiscard]] const Visit& visit() const { return visit_; }
   // How many of a side's steps have been done, or have arrived.
   [[nodiscard]] size_t position(Side side) const { return times_[side].size() - 1; }
+  [[nodiscard]] bool is_leaving() const { return leaving_; }
   [[nodiscard]] bool done() const { return position(side_) == visit_.steps[side_].size(); }
 
  private:

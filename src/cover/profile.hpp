@@ -53,6 +53,7 @@ struct Beat {
   bool joined : 1 = false;
   // It holds a response's head, and `size` leaves out what a new Date would add to that.
   bool dated : 1 = false;
+  bool bodiless : 1 = false;
   uint8_t milestones = 0;
   uint16_t size = 0;
   // A draw may move `size` this far either way, because it ends a body that is never the same.
@@ -170,6 +171,17 @@ struct Reception {
   bool operator==(const Reception&) const = default;
 };
 
+// How soon Chromium's WINDOW_UPDATEs come, in microseconds.
+struct UpdateGaps {
+  // After a part of a body, where it first waits a moment for more, and after a response's end.
+  Quantiles after_part;
+  Quantiles after_end;
+  // From the connection's frame to the stream's.
+  Quantiles between;
+
+  bool operator==(const UpdateGaps&) const = default;
+};
+
 // How a decoy's visitors behave, and how its TCP does. docs/cover.md has the stored format.
 struct Profile {
   static constexpr uint8_t kOldestVersion = 4;
@@ -204,6 +216,8 @@ struct Profile {
   std::vector<Paces> paces;
   // By Flight: how long the client takes to compute it.
   std::array<Quantiles, kFlights> flight_gaps{{{{0}}, {{0}}, {{0}}, {{0}}}};
+  // Set if the client sends its WINDOW_UPDATEs by Chromium's rule. The scenes then have none.
+  std::optional<UpdateGaps> window_updates;
   // The bytes that a cookie takes in a request.
   Quantiles cookies;
   // The bytes that a Date adds to a response when HTTP/2's header table does not hold it yet.

@@ -31,10 +31,14 @@ void walk(Codec& codec, T& value) {
     Action action = value.action;
     bool joined = value.joined;
     bool dated = value.dated;
+    bool bodiless = value.bodiless;
     uint16_t slack = value.slack;
     uint16_t band = value.band;
     codec(side, action, joined, value.milestones, value.size, slack, value.gap, value.after_peer,
           value.after_own, dated, band);
+    if (codec.version >= 7) {
+      codec(bodiless);
+    }
     if constexpr (!std::is_const_v<T>) {
       // What is too large for its field must still fail the check.
       value.side = std::min(side, Side{3});
@@ -43,6 +47,7 @@ void walk(Codec& codec, T& value) {
       value.band = std::min(band, Beat::kBands);
       value.joined = joined;
       value.dated = dated;
+      value.bodiless = bodiless;
     }
   } else if constexpr (std::is_same_v<Type, Part>) {
     bool last = value.last;
@@ -66,6 +71,8 @@ void walk(Codec& codec, T& value) {
           value.ending, value.preamble, value.resumed, value.abandoned, value.head);
   } else if constexpr (std::is_same_v<Type, Quantiles>) {
     codec(value.points);
+  } else if constexpr (std::is_same_v<Type, UpdateGaps>) {
+    codec(value.after_part, value.after_end, value.between);
   } else if constexpr (std::is_same_v<Type, Paces>) {
     codec(value.after_own, value.after_peer, value.unread);
   } else if constexpr (std::is_same_v<Type, Cut>) {
@@ -100,7 +107,7 @@ void walk(Codec& codec, T& value) {
       codec(value.limits, value.yardstick_ns);
     }
     if (codec.version >= 7) {
-      codec(value.deals);
+      codec(value.deals, value.window_updates);
     }
   }
 }
@@ -337,6 +344,12 @@ void check(const Profile& profile) {
   require(std::ranges::any_of(profile.recordings, &Recording::has_all_scenes), "it has no visits");
   for (const Quantiles& gaps : profile.flight_gaps) {
     check(gaps);
+  }
+  if (const auto& gaps = profile.window_updates) {
+    require(profile.protocol == Protocol::kHttp2, "it has window updates without HTTP/2");
+    check(gaps->after_part);
+    check(gaps->after_end);
+    check(gaps->between);
   }
   check(profile.cookies);
   check(profile.dates);

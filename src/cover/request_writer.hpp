@@ -56,6 +56,8 @@ class RequestWriter {
   virtual void handle_frame(ByteView /*frame*/) {}
   // False while flow control holds the record back.
   [[nodiscard]] virtual bool may_write(size_t /*step*/) const { return true; }
+  // The record begins with the rest of a frame, so that no other may come before it.
+  [[nodiscard]] virtual bool continues_frame(size_t /*step*/) const { return false; }
 
  protected:
   struct Request {

@@ -28,6 +28,8 @@ struct PerSide {
 // What a record adds to its content on the wire.
 inline constexpr size_t kRecordFrame = tls::kHeaderSize + tls::kRecordOverhead;
 inline constexpr size_t kAlertSize = kRecordFrame + 2;
+// Of a record that holds one WINDOW_UPDATE.
+inline constexpr size_t kWindowUpdateSize = kRecordFrame + 13;
 inline constexpr size_t kMaxRecordSize = kRecordFrame + tls::kMaxPlaintext;
 
 // A gap this long is no reaction: someone was waiting, or working elsewhere.
@@ -54,6 +56,8 @@ struct Step {
   uint8_t milestones = 0;
   // The server writes it before it has emptied its socket, which would send a bare ACK.
   bool unread = false;
+  // A server's record that holds nothing of a response's body.
+  bool bodiless = false;
   // On the wire, with the TLS header. Zero for kClose and kReset.
   uint16_t size = 0;
   // Microseconds that stand in for `gap` if the peer's cause came first: a program that is still
@@ -119,6 +123,8 @@ struct Visit {
   uint16_t cookie = 0;
   // Where each side's closing steps start.
   PerSide<uint32_t> ending;
+  // Between its steps the client also sends records that are none: see cover/window_updates.hpp.
+  bool has_window_updates = false;
 
   // The bytes in a side's first `count` steps.
   [[nodiscard]] uint64_t offset(Side side, size_t count = SIZE_MAX) const;

@@ -5,8 +5,49 @@
 #include "cover/http2.hpp"
 #include "cover/http_reader.hpp"
 #include "cover/request_writer.hpp"
+#include "cover/window_updates.hpp"
 
 namespace refract::cover {
+namespace {
+
+constexpr Step kWindowUpdate{.size = kWindowUpdateSize};
+
+// What one of the server's steps would bring under HTTP/2.
+struct Response {
+  uint32_t stream = 0;
+  bool ends = false;
+};
+
+// By request. Streams are numbered in the order of their heads.
+std::map<uint32_t, uint32_t> streams_of(const Visit& visit) {
+  std::map<uint32_t, uint32_t> streams;
+  for (const Part& part : visit.parts) {
+    if (part.kind == Part::Kind::kHead) {
+      streams.try_emplace(part.request, 2 * streams.size() + 1);
+    }
+  }
+  return streams;
+}
+
+// A step belongs to the request that it waits for, and a pushed one to the first.
+std::vector<Response> responses_of(const Visit& visit, std::map<uint32_t, uint32_t> streams) {
+  std::vector<Response> responses;
+  std::map<uint32_t, size_t> last;
+  for (const Step& step : std::span(visit.steps.server).first(visit.ending.server)) {
+    const auto cause = std::ranges::equal_range(visit.parts, step.after_peer - 1, {}, &Part::step);
+    const uint32_t stream = step.joined && !responses.empty() ? responses.back().stream
+                            : cause.empty()                   ? 1
+                                                              : streams[cause.back().request];
+    last[stream] = responses.size();
+    responses.push_back({stream});
+  }
+  for (const auto& [stream, index] : last) {
+    responses[index].ends = true;
+  }
+  return responses;
+}
+
+}  // namespace
 
 struct Visitor::State {
   static constexpr size_t kMostAwaited = 256;
@@ -28,6 +69,37 @@ struct Visitor::State {
   bool http2 = false;
   // By stream, what is left of a body whose length is known. Zero until its formal end.
   std::map<uint32_t, uint64_t> awaited;
+  // The rest only if the visit has window updates.
+  std::optional<WindowUpdates> updates;
+  std::map<uint32_t, uint32_t> streams;
+  // For each of the server's steps. A relay's records do not show it.
+  std::vector<Response> scripted;
+  // The frame that poll() has returned last.
+  Bytes update;
+
+  [[nodiscard]] Instant next_step() const {
+    return writer && !writer->may_write(player.position(Side::kClient)) ? kNever
+                                                                        : player.next_timer();
+  }
+
+  [[nodiscard]] Instant next_update() const {
+    const size_t next = player.position(Side::kClient);
+    const bool may_send = updates && !player.is_leaving() && next <= player.visit().ending.client &&
+                          !(writer && writer->continues_frame(next));
+    return may_send ? updates->next_timer() : kNever;
+  }
+
+  void open_streams(const Write& write) {
+    const Visit& visit = player.visit();
+    for (const Step& step : write.steps) {
+      const auto index = static_cast<uint32_t>(&step - visit.steps.client.data());
+      for (const Part& part : std::ranges::equal_range(visit.parts, index, {}, &Part::step)) {
+        if (part.kind == Part::Kind::kHead) {
+          updates->open(streams[part.request], write.at);
+        }
+      }
+    }
+  }
 
   // A client that has a whole body goes on without waiting for the stream's formal end.
   unsigned milestones_in(const Piece& piece) {
@@ -79,6 +151,10 @@ struct Visitor::State {
         break;
       }
       content -= whole;
+      if (const size_t index = player.position(Side::kServer); index < scripted.size()) {
+        updates->handle_response(scripted[index].stream, step.bodiless ? 0 : whole,
+                                 scripted[index].ends, now);
+      }
       player.handle_record(now);
     }
   }
@@ -91,6 +167,11 @@ Visitor::Visitor(const Profile& profile, Visit visit, crypto::Random& random, In
                        .http2 = profile.protocol == Protocol::kHttp2}) {
   state_->writer = RequestWriter::make(profile, state_->player.visit(), random);
   state_->writer->set_system(system);
+  if (profile.window_updates) {
+    state_->updates.emplace(*profile.window_updates, random);
+    state_->streams = streams_of(player().visit());
+    state_->scripted = responses_of(player().visit(), state_->streams);
+  }
 }
 
 Visitor::Visitor(Visitor&&) noexcept = default;
@@ -110,6 +191,9 @@ void Visitor::handle_decoy_record(ByteView data, Instant now) {
     state.responses += piece.last ? 1 : 0;
     state.answered |= piece.kind != Piece::Kind::kControl;
     state.writer->handle_frame(piece.frame);
+    if (state.updates) {
+      state.updates->handle_response(piece.stream, piece.payload, piece.last, now);
+    }
     if (FrameHeader::of(piece.frame).type == NGHTTP2_GOAWAY) {
       leave(now);
     }
@@ -130,13 +214,30 @@ void Visitor::handle_close(Instant now) { state_->player.handle_close(now); }
 
 void Visitor::leave(Instant now) { state_->player.leave(now); }
 
-Instant Visitor::next_timer() const {
-  const bool held = !refracted() && !state_->writer->may_write(player().position(Side::kClient));
-  return held ? kNever : player().next_timer();
+Instant Visitor::next_timer() const { return std::min(state_->next_step(), state_->next_update()); }
+
+bool Visitor::is_computing() const {
+  // A longer gap is spent waiting.
+  constexpr Duration kReaction = 2ms;
+  return state_->next_step() != kNever &&
+         player().visit().steps.client[player().position(Side::kClient)].gap < kReaction;
 }
 
 std::optional<Write> Visitor::poll(Instant now) {
-  return next_timer() == kNever ? std::nullopt : state_->player.poll(now);
+  State& state = *state_;
+  const Instant at = next_timer();
+  if (at == kNever || at > now) {
+    return std::nullopt;
+  }
+  if (at < state.next_step()) {
+    state.update = state.updates->take();
+    return Write{{&kWindowUpdate, 1}, at, at};
+  }
+  const std::optional<Write> write = state.player.poll(now);
+  if (state.updates) {
+    state.open_streams(*write);
+  }
+  return write;
 }
 
 Instant Visitor::patience_ends() const {
@@ -154,6 +255,9 @@ void Visitor::handle_timer(Instant now) {
 }
 
 Visitor::Content Visitor::content(const Step& step) {
+  if (&step == &kWindowUpdate) {
+    return {std::move(state_->update)};
+  }
   Content made = state_->writer->write(&step - player().visit().steps.client.data());
   state_->requests += made.requests;
   return made;

@@ -51,7 +51,10 @@ class Visitor {
   void leave(Instant now);
 
   [[nodiscard]] Instant next_timer() const;
+  // A write may also be a window update, which is none of the visit's steps.
   std::optional<Write> poll(Instant now);
+  // The real program would be at work on its next step now, and read nothing.
+  [[nodiscard]] bool is_computing() const;
   // The real decoy need not do all that the recorded one did. Once it has answered every request,
   // what else the script expects of it is awaited until this time. Otherwise kNever.
   [[nodiscard]] Instant patience_ends() const;

@@ -71,7 +71,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
         if (!lane_->open(received_, *record, world_.now())) {
           receive_early(*record);
         }
-        player_->handle_record(world_.now());
+        player_->handle_clients_record(record->size(), world_.now());
       } else {
         receive_as_decoy(*record);
       }

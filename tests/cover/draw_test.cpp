@@ -7,7 +7,6 @@
 
 #include "cover/player.hpp"
 #include "cover/samples.hpp"
-#include "known_bug.hpp"
 
 namespace refract::cover {
 namespace {
@@ -98,29 +97,6 @@ TEST(Draw, KeepsALateFrameWithTheCallThatCausedIt) {
     }
   }
   EXPECT_GT(late_frames, 100);
-}
-
-// Calls are a second apart, and the recorded client gave back window with the first after 5 s.
-TEST(Draw, SendsATimersFrameNoSoonerThanTheRecordedClient) {
-  Profile profile = sample_profile(
-      {.protocol = Protocol::kHttp2, .download = 100, .calls = 9, .pause = {1'000'000, 1'000'000}});
-  for (Recording& recording : profile.recordings) {
-    if (std::vector<Scene>& calls = recording.scenes.client; calls.size() > 5) {
-      calls[5].parts.push_back({.kind = Part::Kind::kStreamControl});
-    }
-  }
-  profile = Profile::parse(profile.store());
-  std::set<Duration> times;
-  for (uint64_t i = 0; i < 300; ++i) {
-    const Visit visit = draw(profile, {i << 9});
-    for (const Part& part : visit.parts) {
-      if (part.kind == Part::Kind::kStreamControl) {
-        times.insert(visit.steps.client[part.step].nominal);
-      }
-    }
-  }
-  ASSERT_FALSE(times.empty());
-  KNOWN_BUG(1507, { EXPECT_GE(*times.begin() / 1ms, 5000); });
 }
 
 // In every recording the second call comes 30 ms before the stream's end.

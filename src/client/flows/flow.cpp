@@ -17,8 +17,6 @@ constexpr size_t kSessionIdSize = 32;
 constexpr size_t kClosingSteps = 2;
 // Chromium's. It outlasts the watch of a relay that died, which may hold the decoy's packets up.
 constexpr Duration kHandshakeTimeout = 30s;
-// A shorter gap is spent computing, and a longer one waiting.
-constexpr Duration kReaction = 2ms;
 // How long past its time the server's next record is waited for.
 constexpr Duration kPatience = 30s;
 // A flow that is this late is left out of forecasts, as it may have been frozen.
@@ -127,8 +125,7 @@ size_t Flow::read_size() const {
 
 // A program that is working on its next write reads nothing, and so its kernel sends no bare ACK.
 std::optional<Instant> Flow::busy_until() const {
-  const bool writing = visitor_ && !blocked_ && visitor_->next_timer() != kNever &&
-                       visitor_->player().visit().steps.client[position().client].gap < kReaction;
+  const bool writing = visitor_ && !blocked_ && visitor_->is_computing();
   return held_until_ != kNever || writing ? std::optional(next_timer()) : std::nullopt;
 }
 

@@ -193,6 +193,7 @@ class Cutter::Job {
     beat.after_own = cause.own ? numbers_[side][*cause.own] : 0;
     beat.joined = event.sent.shares_segment && !event.sent.hindered && !cause.follows_peer &&
                   cause.own && cause.own == index - 1 && event.action == Action::kRecord;
+    beat.bodiless = side == Side::kServer && std::ranges::none_of(event.pieces, &Piece::payload);
     beat.gap = add_gap(side, event, cause, number);
     beat.slack = chance_slack(event);
     if (pace_of(event, cause) <= Pace::kAfterPeer && !beat.joined) {

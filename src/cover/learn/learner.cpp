@@ -2,8 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "cover/learn/cutter.hpp"
 #include "cover/learn/redaction.hpp"
+#include "cover/learn/update_finder.hpp"
 #include "cover/request_writer.hpp"
 #include "wire/error.hpp"
 
@@ -52,6 +55,19 @@ size_t drop_rare_random_paths(std::map<ByteArray<32>, Transcript>& transcripts) 
     }
   }
   return std::erase_if(transcripts, [&](const auto& each) { return dropped.contains(each.first); });
+}
+
+// Nothing unless most clients are Chromium.
+std::optional<UpdateFinder> take_window_updates(std::map<ByteArray<32>, Transcript>& transcripts) {
+  const auto all = std::views::values(transcripts);
+  if (2 * std::ranges::count_if(all, UpdateFinder::follows_rule) <= std::ssize(transcripts)) {
+    return std::nullopt;
+  }
+  UpdateFinder finder;
+  for (Transcript& transcript : all) {
+    finder.take_from(transcript);
+  }
+  return finder;
 }
 
 void count_answers(const Transcript& transcript, std::map<std::string, Learner::Answers>& answers) {
@@ -108,6 +124,7 @@ Learner::Result Learner::finish() && {
   const size_t http2 = std::ranges::count_if(
       transcripts_, [](const auto& entry) { return entry.second.protocol == Protocol::kHttp2; });
   const Protocol protocol = 2 * http2 > transcripts_.size() ? Protocol::kHttp2 : Protocol::kHttp1;
+  std::optional<UpdateFinder> updates = take_window_updates(transcripts_);
   Grants grants;
   Pauses pauses;
   StallFinder finder;
@@ -142,6 +159,10 @@ Learner::Result Learner::finish() && {
   profile.host = host_;
   profile.protocol = protocol;
   profile.habits = habits.habits;
+  if (updates) {
+    profile.window_updates =
+        std::move(*updates).finish(profile.flight_gaps[static_cast<size_t>(Flight::kHello)]);
+  }
   profile.vetting.objection = fmt::format("{}", fmt::join(warnings, "; "));
   return {.profile = profile.store(),
           .visits = profile.recordings.size(),

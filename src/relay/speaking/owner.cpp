@@ -86,7 +86,7 @@ class TunnelRecords final : public Records {
       heard.kind = kind;
       ignored_ = 0;
       offset_ += record->size();
-      player.handle_record(at);
+      player.handle_clients_record(record->size(), at);
       poke(at);
     }
     return heard;
