@@ -63,6 +63,38 @@ TEST_F(DemandTest, ASlowPageIsServedMorePatientlyButTheNextIsNot) {
   EXPECT_FLOAT_EQ(patience(), at_first);
 }
 
+TEST_F(DemandTest, APageThatFollowsWithinSecondsStartsAfresh) {
+  open();
+  const float at_first = patience();
+  for (int count = 0; count < 20; ++count) {
+    const uint64_t from = extent_;
+    exchange(10'000);
+    deliver(stream_, extent_, from);
+  }
+  EXPECT_GT(patience(), 1.2 * at_first);
+  now_ += 2s;
+  open();
+  EXPECT_LT(patience(), 1.1 * at_first);
+}
+
+TEST_F(DemandTest, WavesFromSeveralHostsAreNoVideo) {
+  const auto is_video = [&](int hosts) {
+    for (int round = 0; round < 4; ++round) {
+      for (int host = 1; host < hosts; ++host) {
+        model_.wrote(std::to_string(host), 100, tunnel_, now_);
+      }
+      const uint64_t from = extent_;
+      exchange(300'000);
+      deliver(stream_, extent_, from);
+      tunnel_.consume(stream_, 300'000);
+    }
+    return std::isfinite(predict().most_thrift);
+  };
+  open();
+  EXPECT_TRUE(is_video(2));
+  EXPECT_FALSE(is_video(3));
+}
+
 TEST_F(DemandTest, TheLateWaveOfALargePageIsNotTakenForADownload) {
   for (int count = 0; count < 4; ++count) {
     open();

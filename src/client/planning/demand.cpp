@@ -61,6 +61,8 @@ constexpr float kTinyPage = 100e3;
 constexpr float kTinyPatience = 2;
 
 constexpr Duration kQuietAfter = 3s;
+// A stream that opens after this much quiet is for the next page.
+constexpr Duration kBetweenPages = 1s;
 // A stream that opens this late in a burst, or after so many, is for the next page, though the user
 // never paused.
 constexpr Duration kLongestPage = 10s;
@@ -152,7 +154,8 @@ DemandModel::DemandModel(std::shared_ptr<History> history)
 
 void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
                                 Instant now) {
-  if ((now - burst_.began > kLongestPage || burst_.streams == kMostPageStreams) &&
+  if ((now - last_active_ > kBetweenPages || now - burst_.began > kLongestPage ||
+       burst_.streams == kMostPageStreams) &&
       !is_small_talk()) {
     begin_burst(host, tunnel, now);
   }
@@ -187,7 +190,7 @@ void DemandModel::wrote(const std::string& host, size_t bytes, const tunnel::Tun
   if (answered > kLeastRound && tunnel.awaited() == 0) {
     received_before_round_ += answered;
     batch_ = is_prompt && answered < kLargestInBatch && !opened_in_round_ ? batch_ + 1 : 0;
-    rounds_.add(std::exchange(opened_in_round_, false) ? 0 : 1, now);
+    rounds_.add(std::exchange(opened_in_round_, false) || spans_hosts(now) ? 0 : 1, now);
   }
 }
 
@@ -199,6 +202,10 @@ void DemandModel::spoke(const std::string& host, const tunnel::Tunnel& tunnel, I
     begin_burst(host, tunnel, now);
   }
   last_active_ = last_spoke_ = now;
+  auto* const known = std::find_if(hosts_.data(), &hosts_.back(),
+                                   [&](const auto& each) { return each.first == host; });
+  *known = {host, now};
+  std::rotate(hosts_.data(), known, known + 1);
 }
 
 void DemandModel::begin_burst(const std::string& host, const tunnel::Tunnel& tunnel, Instant now) {
@@ -234,12 +241,17 @@ bool DemandModel::is_small_talk() const {
   return std::max(burst_.expected, burst_.up + burst_.down) < kSmallTalk;
 }
 
+// A video or a transfer keeps to a host or two. A page does not, though it may open no stream.
+bool DemandModel::spans_hosts(Instant now) const {
+  return now - hosts_.back().second < kQuietAfter;
+}
+
 // A large object is part of a page if streams were opened for others lately.
 bool DemandModel::is_bulk(Instant now) const {
   const bool in_page =
       burst_.streams > kBulkStreams && now - opened_[opened_.size() - kBulkStreams] < kPageSpan;
   const float least_down = burst_.turns >= kLoginTurns ? kLoginBytes : kBulkDown;
-  return !in_page && (burst_.down > least_down || burst_.up > kBulkUp);
+  return !in_page && !spans_hosts(now) && (burst_.down > least_down || burst_.up > kBulkUp);
 }
 
 Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now) {
@@ -254,7 +266,7 @@ Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting
     demand.up = 0;
   } else if (is_small_talk() || now - last_active_ >= kQuietAfter) {
     expect_talk(demand, setting, now);
-  } else if (rounds_.at(now) > kVideoRounds && demand.up < kPushBytes) {
+  } else if (rounds_.at(now) > kVideoRounds && demand.up < kPushBytes && !spans_hosts(now)) {
     demand.most_thrift = kVideoThrift;
     const float asked = ratio(last_spoke_ - now, 1s);
     spread(demand.exchanges, kNextSegment, 1, asked, kUsualRoundTrip);

@@ -107,6 +107,7 @@ class DemandModel {
   void begin_burst(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
   void observe(const tunnel::Tunnel& tunnel, Instant now);
   [[nodiscard]] bool is_small_talk() const;
+  [[nodiscard]] bool spans_hosts(Instant now) const;
   [[nodiscard]] bool is_bulk(Instant now) const;
   void expect_talk(Demand& demand, const Setting& setting, Instant now) const;
   void expect_page(Demand& demand, const Setting& setting, Instant now) const;
@@ -116,6 +117,8 @@ class DemandModel {
   Burst burst_;
   // When the latest streams were opened.
   std::deque<Instant> opened_;
+  // The hosts that were spoken to last, and when. The latest is first.
+  std::array<std::pair<std::string, Instant>, 3> hosts_;
   Instant last_spoke_{};
   Instant last_active_{};
   // Since then there have been bytes to send.
