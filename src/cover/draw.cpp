@@ -28,7 +28,7 @@ using Anchor = PerSide<uint32_t>;
 uint16_t any_rank(crypto::Random& random) { return Reader(random.bytes<2>()).u16(); }
 
 bool streams(const Recording& recording) {
-  return recording.abandoned || !recording.pauses.server.empty();
+  return recording.socket || recording.abandoned || !recording.pauses.server.empty();
 }
 
 // It opens with a frame that the client had kept back, such as the RST_STREAM that libcurl owes an
@@ -48,7 +48,8 @@ class Composer {
             (profile.receptions.empty() ? seed : seed.with_reception(0)).with_round_trip({}).bits),
         one_way_(std::max<Duration>(seed.round_trip() / 2, 1us)),
         cookie_(profile.cookies.at(any_rank(random_))),
-        resumed_(profile.pools[opening_pool(seed.resumed())].empty() != seed.resumed()) {}
+        socket_(opens_socket(profile, seed)),
+        resumed_(profile.pools[opening_pool(seed.resumed(), socket_)].empty() != seed.resumed()) {}
 
   // The recordings that give the visit's outline, and its first scene.
   std::pair<const Recording&, const Recording&> pick_sources() {
@@ -72,14 +73,15 @@ class Composer {
     sort_by_time();
     visit_.preamble = std::min(opening.preamble, opened.server);
     visit_.head = opening.head;
-    visit_.has_window_updates = profile_.window_updates.has_value();
+    visit_.has_window_updates = profile_.window_updates && !socket_;
+    visit_.socket = socket_;
     visit_.ending = end();
     // How a client closes depends on its last call: on whether it has left anything unread.
     last =
         outline.length(Side::kClient) == 1 && opening.length(Side::kClient) == 1 ? &opening : last;
     const Recording* ending =
         last == nullptr || streams(outline) || streams(*last) ? &outline : last;
-    while (ending->hung) {
+    while (ending->hung || ending->socket != socket_) {
       ending = &profile_.recordings[random_.below(profile_.recordings.size())];
     }
     add_ending(*ending);
@@ -90,7 +92,8 @@ class Composer {
   // the recording.
   bool outlasts_its_stream() && {
     const auto [outline, opening] = pick_sources();
-    if (outline.abandoned || outline.pauses.server.empty() || called_after_stream(outline)) {
+    if (socket_ || outline.abandoned || outline.pauses.server.empty() ||
+        called_after_stream(outline)) {
       return false;
     }
     add(opening.scenes.client.front(), {}, std::nullopt);
@@ -132,7 +135,7 @@ class Composer {
     return profile_.pools[pool][random_.below(profile_.pools[pool].size())];
   }
   const Recording& pick_opening() {
-    return profile_.recordings[pick(opening_pool(resumed_)).recording];
+    return profile_.recordings[pick(opening_pool(resumed_, socket_)).recording];
   }
   [[nodiscard]] const Scene& scene_at(Side side, Profile::SceneRef found) const {
     return profile_.recordings[found.recording].scenes[side][found.scene];
@@ -212,8 +215,11 @@ class Composer {
     const std::vector<Profile::SceneRef> last = last_calls(outline);
     uint32_t last_start = visit_.parts.empty() ? 0 : visit_.first_request() + 1;
     Profile::SceneRef found{static_cast<uint32_t>(&opening - profile_.recordings.data()), 0};
+    // A socket's messages go by the clock, once it is open.
+    const uint32_t awaited = socket_ ? end().server : 0;
     for (size_t i = 0; i < list.size() && !full(); ++i) {
-      const Anchor anchor = profile_.overlaps(i + 1) ? Anchor{last_start, 0} : end();
+      const Anchor anchor =
+          socket_ || profile_.overlaps(i + 1) ? Anchor{last_start, awaited} : end();
       last_start = end().client + 1;
       found = deals(Side::kClient, i + 1) ? Profile::SceneRef{found.recording, found.scene + 1}
               : list.size() - i <= last.size()
@@ -402,12 +408,23 @@ class Composer {
   crypto::Random random_;
   Duration one_way_;
   uint32_t cookie_;
+  bool socket_;
   bool resumed_;
   uint32_t requests_ = 0;
   // The times and indexes of the server's steps that hold a Date.
   std::vector<std::pair<Duration, uint32_t>> dated_;
   Visit visit_;
 };
+
+// The recording that says whether the visit is a socket.
+const Recording& kind_of(const Profile& profile, Seed seed) {
+  constexpr int kFreeBitsAt = 9;
+  const size_t dealt = profile.deals ? seed.bits >> kDealtAt & Seed::kMostDealt : 0;
+  const size_t count = profile.recordings.size();
+  return profile.recordings[dealt > 0 && dealt <= count
+                                ? dealt - 1
+                                : static_cast<uint32_t>(seed.bits >> kFreeBitsAt) % count];
+}
 
 Seed any_seed(const Profile& profile, bool resumed, uint64_t dealt, crypto::Random& random) {
   const int free_bits = profile.deals ? kDealtAt : Seed::kReceptionAt;
@@ -428,7 +445,11 @@ Seed any_seed(const Profile& profile, bool resumed, uint64_t dealt, crypto::Rand
 Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random) {
   const bool resumes =
       random.below(profile.recordings.size()) < profile.pools[opening_pool(true)].size();
-  return any_seed(profile, has_ticket && resumes, 0, random);
+  const Seed seed = any_seed(profile, has_ticket && resumes, 0, random);
+  // A socket follows its page, and so resumes far more often than that.
+  return std::ranges::any_of(profile.recordings, &Recording::socket)
+             ? seed.with_resumed(has_ticket && kind_of(profile, seed).resumed)
+             : seed;
 }
 
 Seed Seed::dealing(const Profile& profile, size_t recording, crypto::Random& random) {
@@ -444,9 +465,12 @@ const Recording* dealt_by(const Profile& profile, Seed seed) {
   return recording.resumed == seed.resumed() ? &recording : nullptr;
 }
 
+bool opens_socket(const Profile& profile, Seed seed) { return kind_of(profile, seed).socket; }
+
 Visit draw(const Profile& profile, Seed seed) {
   Visit visit = Composer(profile, seed).compose();
-  if (seed.reception() > 0 && seed.reception() <= profile.receptions.size()) {
+  if (seed.reception() > 0 && seed.reception() <= profile.receptions.size() &&
+      profile.protocol_of(visit.socket) == profile.protocol) {
     recut(visit, profile.receptions[seed.reception() - 1]);
   }
   return visit;

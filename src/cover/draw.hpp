@@ -42,6 +42,10 @@ struct Seed {
 // handshake has resumed and the recording's did not, or the other way round.
 const Recording* dealt_by(const Profile& profile, Seed seed);
 
+// Whether the visit is a WebSocket. A hello shows that, so it does not depend on what the handshake
+// then puts into the seed.
+bool opens_socket(const Profile& profile, Seed seed);
+
 // A new visit, the same on every machine. In a remix one recording gives the number of scenes, the
 // pauses and the ending; each scene comes from another. Free sizes and gaps are always drawn
 // afresh.

@@ -20,7 +20,7 @@ std::optional<uint64_t> Head::content_length() const {
 }
 
 unsigned Piece::milestones() const {
-  return unsigned{head.has_value()} + unsigned{last} +
+  return unsigned{head.has_value()} + unsigned{last} + unsigned{ends_frame} +
          unsigned{FrameHeader::of(frame).is_settings()};
 }
 

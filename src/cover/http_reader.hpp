@@ -25,6 +25,8 @@ struct Head {
   size_t date_size = 0;
   // The same for all fields but cookies that would yield to an offer.
   size_t minor_size = 0;
+  // It asks for a WebSocket, or grants one. Frames follow it.
+  bool opens_socket = false;
 
   // In any letter case.
   [[nodiscard]] std::optional<std::string> find(const char* name) const;
@@ -33,7 +35,8 @@ struct Head {
 
 // The bytes of one head, body or control frame that lay in one record.
 struct Piece {
-  enum class Kind : uint8_t { kControl, kHead, kBody };
+  // The last three are a WebSocket's: data, a Ping or Pong, and the Close.
+  enum class Kind : uint8_t { kControl, kHead, kBody, kMessage, kHeartbeat, kSocketClose };
 
   Kind kind = Kind::kControl;
   // HTTP/2's stream. Under HTTP/1.1, the number of the request, from 1.
@@ -47,7 +50,11 @@ struct Piece {
   std::optional<Head> head;
   // Set in the piece that completes a control frame, or the preface.
   Bytes frame;
+  // A WebSocket's frame ends here, and its payload if it is a server's Ping.
+  bool ends_frame = false;
+  std::optional<Bytes> ping;
 
+  [[nodiscard]] bool is_frame() const { return kind >= Kind::kMessage; }
   // What it adds to Step::milestones, if the server sent it.
   [[nodiscard]] unsigned milestones() const;
 };

@@ -12,8 +12,9 @@ bool suits(const Profile& profile, const tls::Persona& persona) {
   };
   if (profile.protocol == Protocol::kHttp1) {
     // A profile keeps the public fields of its requests. Their User-Agent says nothing, since
-    // surveys give curl a browser's, but a browser also states the mode of each fetch.
-    return says("\nSec-Fetch-Mode: ") == persona.is_browser();
+    // surveys give curl a browser's, but a browser also states the mode of each fetch. Only a
+    // browser opens a WebSocket.
+    return (says("\nSec-Fetch-Mode: ") || says("\nSec-WebSocket-Key: ")) == persona.is_browser();
   }
   const ByteView frames = persona.http2_settings;
   const std::string_view settings =

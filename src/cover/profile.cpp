@@ -83,14 +83,15 @@ bool Scene::can_have(const Burst& wanted) const {
 }
 
 size_t pool_of(const Recording& recording, Side side, size_t scene) {
+  const size_t first = opening_pool(false, recording.socket);
   if (side == Side::kClient) {
     const bool ends_long_visit = scene >= kClientPlaces && scene + 1 == recording.length(side);
-    return scene == 0        ? opening_pool(recording.resumed)
-           : ends_long_visit ? kPools - 1
-                             : 1 + std::min(scene, kClientPlaces);
+    return first + (scene == 0        ? opening_pool(recording.resumed)
+                    : ends_long_visit ? kPoolsOfAKind - 1
+                                      : 1 + std::min(scene, kClientPlaces));
   }
   const bool ends_stream = scene + 1 == recording.pauses.server.size() && !recording.abandoned;
-  return 2 + kClientPlaces + (ends_stream ? 2 : std::min<size_t>(scene, 1));
+  return first + 2 + kClientPlaces + (ends_stream ? 2 : std::min<size_t>(scene, 1));
 }
 
 bool parts_with_alert(const Profile& profile) {

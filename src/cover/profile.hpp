@@ -128,6 +128,8 @@ struct Recording {
   // As in a Visit.
   uint16_t head = 0;
   bool resumed = false;
+  // As in a Visit. Its scenes stand in only for those of other sockets.
+  bool socket = false;
   // The client left in the middle of a response, so long after the visit's start.
   std::optional<Pause> abandoned;
   // Set by parse(): the client hung until the server's timer ended it, so no draw ends this way.
@@ -250,6 +252,10 @@ struct Profile {
   // The same for the fetches of bursts.
   std::vector<ExchangeRef> rare_fetches;
 
+  // A browser opens a WebSocket by HTTP/1.1, whatever its pages use.
+  [[nodiscard]] Protocol protocol_of(bool socket) const {
+    return socket ? Protocol::kHttp1 : protocol;
+  }
   // `scene` counts from 0, which has no pause.
   [[nodiscard]] bool overlaps(size_t scene) const {
     return scene == 1 ? first_overlaps : later_overlap;
@@ -265,8 +271,12 @@ struct Profile {
 // Scenes stand in for each other only at like places in a visit, because early ones differ: header
 // tables are still empty, and a server's records may still be growing. A last one may be cut short.
 size_t pool_of(const Recording& recording, Side side, size_t scene);
-constexpr size_t opening_pool(bool resumed) { return resumed ? 1 : 0; }
-inline constexpr size_t kPools = 9;
+// Sockets have as many pools again, behind those of other visits.
+inline constexpr size_t kPoolsOfAKind = 9;
+inline constexpr size_t kPools = 2 * kPoolsOfAKind;
+constexpr size_t opening_pool(bool resumed, bool socket = false) {
+  return (socket ? kPoolsOfAKind : 0) + (resumed ? 1 : 0);
+}
 
 // Whether the server mostly sends close_notify to a client that closes without a reset.
 bool parts_with_alert(const Profile& profile);

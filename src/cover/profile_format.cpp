@@ -69,6 +69,9 @@ void walk(Codec& codec, T& value) {
   } else if constexpr (std::is_same_v<Type, Recording>) {
     codec(value.pauses.client, value.pauses.server, value.scenes.client, value.scenes.server,
           value.ending, value.preamble, value.resumed, value.abandoned, value.head);
+    if (codec.version >= 7) {
+      codec(value.socket);
+    }
   } else if constexpr (std::is_same_v<Type, Quantiles>) {
     codec(value.points);
   } else if constexpr (std::is_same_v<Type, UpdateGaps>) {
@@ -271,7 +274,7 @@ PerSide<size_t> check(const Scene& scene, const Profile& profile, bool ending) {
   require(!ending || (closed(Side::kClient) && closed(Side::kServer)), "a visit does not close");
   require(std::ranges::is_sorted(scene.parts, {}, &Part::step), "requests are out of order");
   for (const Part& part : scene.parts) {
-    require(part.kind <= Part::Kind::kBody && part.size <= tls::kMaxPlaintext &&
+    require(part.kind <= Part::Kind::kSocketClose && part.size <= tls::kMaxPlaintext &&
                 part.step < actions.client.size() && actions.client[part.step] == Action::kRecord &&
                 (part.request < scene.parts.size() || part.request == Scene::kFirstRequest) &&
                 std::max(part.text, part.fields) < profile.texts.size(),
@@ -401,12 +404,13 @@ void note_hung_visitors(Profile& profile) {
   constexpr size_t kShareOfAHabit = 20;
   const auto timed_out = [&](const Recording& recording) {
     const Beat& first = recording.ending.beats.front();
-    return first.side == Side::kServer && !recording.abandoned &&
+    return first.side == Side::kServer && !recording.abandoned && !recording.socket &&
            1us * profile.gaps[first.gap].points.back() >= kTimeout;
   };
   const size_t count = std::ranges::count_if(profile.recordings, timed_out);
+  const size_t all = std::ranges::count(profile.recordings, false, &Recording::socket);
   for (Recording& recording : profile.recordings) {
-    recording.hung = count * kShareOfAHabit < profile.recordings.size() && timed_out(recording);
+    recording.hung = count * kShareOfAHabit < all && timed_out(recording);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "cover/request_writer.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 
 #include <utility>
@@ -35,11 +36,15 @@ bool yields_to_offer(std::string_view field) {
 
 std::unique_ptr<RequestWriter> RequestWriter::make(const Profile& profile, const Visit& visit,
                                                    crypto::Random& random) {
-  return (profile.protocol == Protocol::kHttp1 ? http1 : http2)(profile, visit, random);
+  return (profile.protocol_of(visit.socket) == Protocol::kHttp1 ? http1 : http2)(profile, visit,
+                                                                                 random);
 }
 
 RequestWriter::RequestWriter(const Profile& profile, const Visit& visit, crypto::Random& random)
     : profile_(profile), parts_(visit.parts), random_(random) {
+  if (visit.socket) {
+    socket_key_ = absl::Base64Escape(std::string(as_text(random.bytes<16>())));
+  }
   // What a draw added to a record, or took from it, goes to its last body, or else its last head.
   for (auto first = parts_.begin(); first != parts_.end();) {
     int spare = visit.steps.client[first->step].size - static_cast<int>(kRecordFrame);
@@ -63,6 +68,8 @@ Visitor::Content RequestWriter::write(size_t step) {
       offered_ = true;
     } else if (part.kind == Part::Kind::kBody) {
       write_body(part);
+    } else if (part.kind >= Part::Kind::kMessage) {
+      frames_.write(part, out_);
     } else {
       write_control(part);
     }
@@ -93,11 +100,15 @@ std::string_view RequestWriter::on_our_system(std::string_view value) {
 RequestWriter::Request RequestWriter::request_of(const Part& head) {
   std::string_view line = profile_.texts[head.text];
   const std::string_view method = cut(line, " ");
-  Request request{.method = method, .target = line, .carries_offer = !offered_};
+  Request request{.method = method,
+                  .target = line,
+                  .carries_offer = !offered_,
+                  .opens_socket = !socket_key_.empty()};
   for (std::string_view rest = profile_.texts[head.fields]; !rest.empty();) {
     std::string_view value = cut(rest, "\n");
     const std::string_view name = cut(value, ": ");
-    request.fields.emplace_back(name, on_our_system(value));
+    const bool is_key = absl::EqualsIgnoreCase({name.data(), name.size()}, "sec-websocket-key");
+    request.fields.emplace_back(name, is_key ? socket_key_ : on_our_system(value));
   }
   if (head.last) {
     return request;
@@ -118,7 +129,10 @@ RequestWriter::Request RequestWriter::request_of(const Part& head) {
 std::vector<RequestWriter::Field> RequestWriter::fitting(
     const Request& request, size_t room, const std::function<size_t(const Field&)>& size_of) {
   std::vector<Field> by_need = request.fields;
-  std::ranges::sort(by_need, {}, [](const Field& field) { return rank_of(field.first); });
+  std::ranges::sort(by_need, {}, [&](const Field& field) {
+    return std::pair(!request.opens_socket || !is_needed_by_socket(field.first),
+                     rank_of(field.first));
+  });
   std::vector<Field> kept = request.fields;
   for (const Field& field : by_need) {
     if (const size_t size = size_of(field); size <= room) {

@@ -5,6 +5,7 @@
 
 #include "cover/profile.hpp"
 #include "cover/visitor.hpp"
+#include "cover/websocket.hpp"
 #include "crypto/offer.hpp"
 
 namespace refract::cover {
@@ -52,6 +53,11 @@ class RequestWriter {
   // Each of the client's records once, in order.
   Visitor::Content write(size_t step);
 
+  // Whatever the server has sent.
+  void handle(const Piece& piece) {
+    handle_frame(piece.frame);
+    frames_.handle(piece);
+  }
   // An HTTP/2 control frame from the server.
   virtual void handle_frame(ByteView /*frame*/) {}
   // False while flow control holds the record back.
@@ -67,6 +73,7 @@ class RequestWriter {
     // Nothing if it has no body.
     std::optional<uint64_t> body_size;
     bool carries_offer = false;
+    bool opens_socket = false;
   };
 
   RequestWriter(const Profile& profile, const Visit& visit, crypto::Random& random);
@@ -101,6 +108,9 @@ class RequestWriter {
   [[nodiscard]] std::string_view on_our_system(std::string_view value);
 
   crypto::Random& random_;
+  FrameWriter frames_{random_};
+  // Empty unless the visit opens a WebSocket.
+  std::string socket_key_;
   System system_ = System::kLinux;
   std::string user_agent_;
   bool offered_ = false;

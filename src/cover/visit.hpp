@@ -89,6 +89,10 @@ struct Part {
     // `text` holds the method and the target, and `fields` a "name: value" line for each field.
     kHead,
     kBody,
+    // A WebSocket's frames, or as much of one as lies in the record: data, a Pong, and the Close.
+    kMessage,
+    kHeartbeat,
+    kSocketClose,
   };
 
   Kind kind = Kind::kControl;
@@ -125,6 +129,8 @@ struct Visit {
   PerSide<uint32_t> ending;
   // Between its steps the client also sends records that are none: see cover/window_updates.hpp.
   bool has_window_updates = false;
+  // Its one request opens a WebSocket.
+  bool socket = false;
 
   // The bytes in a side's first `count` steps.
   [[nodiscard]] uint64_t offset(Side side, size_t count = SIZE_MAX) const;

@@ -162,12 +162,13 @@ struct Visitor::State {
 
 Visitor::Visitor(const Profile& profile, Visit visit, crypto::Random& random, Instant start,
                  System system)
-    : state_(new State{.player = Player(std::move(visit), Side::kClient, start),
-                       .reader = HttpReader::make(profile.protocol, Side::kServer),
-                       .http2 = profile.protocol == Protocol::kHttp2}) {
+    : state_(new State{.player = Player(std::move(visit), Side::kClient, start)}) {
+  const Protocol protocol = profile.protocol_of(player().visit().socket);
+  state_->http2 = protocol == Protocol::kHttp2;
+  state_->reader = HttpReader::make(protocol, Side::kServer);
   state_->writer = RequestWriter::make(profile, state_->player.visit(), random);
   state_->writer->set_system(system);
-  if (profile.window_updates) {
+  if (profile.window_updates && !player().visit().socket) {
     state_->updates.emplace(*profile.window_updates, random);
     state_->streams = streams_of(player().visit());
     state_->scripted = responses_of(player().visit(), state_->streams);
@@ -190,11 +191,14 @@ void Visitor::handle_decoy_record(ByteView data, Instant now) {
     state.milestones += state.milestones_in(piece);
     state.responses += piece.last ? 1 : 0;
     state.answered |= piece.kind != Piece::Kind::kControl;
-    state.writer->handle_frame(piece.frame);
     if (state.updates) {
       state.updates->handle_response(piece.stream, piece.payload, piece.last, now);
     }
-    if (FrameHeader::of(piece.frame).type == NGHTTP2_GOAWAY) {
+    state.writer->handle(piece);
+    const bool answers_otherwise =
+        piece.head && piece.head->opens_socket != player().visit().socket;
+    if (FrameHeader::of(piece.frame).type == NGHTTP2_GOAWAY ||
+        piece.kind == Piece::Kind::kSocketClose || answers_otherwise) {
       leave(now);
     }
   }

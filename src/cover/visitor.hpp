@@ -20,7 +20,8 @@ namespace refract::cover {
 class Visitor {
  public:
   struct Content {
-    // step.size - kRecordFrame bytes, or more in the rare case that a request does not fit.
+    // step.size - kRecordFrame bytes, or more in the rare case that a request does not fit. None
+    // for a frame of a WebSocket that the real decoy has not opened.
     Bytes bytes;
     // In the first request: where its cookie's value lies. That is at least crypto::kOfferChars
     // random characters of base64url, free to replace.

@@ -34,6 +34,8 @@ struct ClientOptions {
   std::optional<Ticket> ticket;
   // For the certificate's validity.
   WallTime wall_time;
+  // For a WebSocket a browser offers only HTTP/1.1.
+  bool for_socket = false;
 };
 
 // What the handshake agreed on.

@@ -18,6 +18,16 @@ size_t below(const Entropy& entropy, size_t bound) {
   return Reader(bytes).number(bytes.size()) % bound;
 }
 
+// Application settings are HTTP/2's, and go with it.
+void keep_to_http1(std::vector<Extension>& extensions) {
+  using std::string_view_literals::operator""sv;
+  std::erase_if(extensions,
+                [](const Extension& each) { return each.type == kApplicationSettings; });
+  for (Extension& each : extensions) {
+    each.body = each.type == kAlpn ? as_bytes("\0\x09\x08http/1.1"sv) : each.body;
+  }
+}
+
 // With a binder of zeros.
 Bytes ticket_extension(const Ticket& ticket, Instant now) {
   const auto age = static_cast<uint32_t>((now - ticket.received) / 1ms);
@@ -48,6 +58,9 @@ Hello::Hello(const Persona& persona, const ClientOptions& options, const Entropy
   // Two extensions may not share a type, and this is how BoringSSL parts them.
   if (grease_[kLast] == grease_[kFirst]) {
     grease_[kLast] ^= 0x1010;
+  }
+  if (options.for_socket) {
+    keep_to_http1(layout_.extensions.list);
   }
   draw_order(entropy);
   draw_shares(entropy);

@@ -98,7 +98,8 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
                          .random = tag_.random,
                          .session_id = tag_.session_id,
                          .ticket = card_.seed.resumed() ? decoy_->take_ticket(now) : std::nullopt,
-                         .wall_time = context_.host.wall_time()},
+                         .wall_time = context_.host.wall_time(),
+                         .for_socket = opens_socket(*card_.profile, card_.seed)},
       context_.random, now + decoy_->round_trip());
 }
 
@@ -323,8 +324,8 @@ void Flow::begin_visit(Instant now) {
   const auto flight =
       tls_->session().resumed ? cover::Flight::kResumedFinished : cover::Flight::kFinished;
   held_until_ = now + work_on(flight, card_, context_);
-  is_misprofiled_ =
-      (tls_->session().protocol == "h2") != (card_.profile->protocol == cover::Protocol::kHttp2);
+  const auto protocol = card_.profile->protocol_of(opens_socket(*card_.profile, card_.seed));
+  is_misprofiled_ = (tls_->session().protocol == "h2") != (protocol == cover::Protocol::kHttp2);
   if (is_misprofiled_) {
     return;
   }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cover/http2.hpp"
+#include "cover/learn/sockets.hpp"
 
 namespace refract::cover {
 namespace {
@@ -38,6 +39,7 @@ bool is_closing(const Event& event, Instant next) {
     return frame.type == NGHTTP2_GOAWAY || frame.type == NGHTTP2_RST_STREAM;
   };
   return event.action != Action::kRecord ||
+         (event.pieces.size() == 1 && event.pieces[0].kind == Piece::Kind::kSocketClose) ||
          (next - event.sent.at < kLongGap && any_frame(event, farewell) &&
           std::ranges::all_of(
               event.pieces,
@@ -414,11 +416,15 @@ bool is_dynamic(const Head& response) {
 
 std::optional<PerSide<std::vector<Cause>>> find_causes(const Transcript& transcript,
                                                        const Manners& manners) {
-  return Detective(transcript, manners).solve();
+  auto causes = Detective(transcript, manners).solve();
+  if (causes && is_socket(transcript)) {
+    explain_frames(transcript, *causes);
+  }
+  return causes;
 }
 
 void Pauses::count(const Transcript& transcript) {
-  if (const auto causes = find_causes(transcript, {})) {
+  if (const auto causes = find_causes(transcript, {}); causes && !is_socket(transcript)) {
     for (const Cause& cause : causes->client) {
       if (cause.place.lane == Lane::kCalls && cause.opens_scene()) {
         all.push_back(cause.gap);

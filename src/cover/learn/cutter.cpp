@@ -8,6 +8,7 @@
 #include "cover/learn/bursts.hpp"
 #include "cover/learn/exchanges.hpp"
 #include "cover/learn/redaction.hpp"
+#include "cover/learn/sockets.hpp"
 #include "cover/request_writer.hpp"
 
 namespace refract::cover {
@@ -37,10 +38,10 @@ Role role_of(const Event& event) {
   if (event.action != Action::kRecord) {
     return event.action == Action::kCloseNotify ? Role::kCloseNotify : Role::kClose;
   }
-  return event.pieces.empty()        ? Role::kTicket
-         : holds(Piece::Kind::kHead) ? Role::kHead
-         : holds(Piece::Kind::kBody) ? Role::kBody
-                                     : Role::kControl;
+  return event.pieces.empty()                                        ? Role::kTicket
+         : holds(Piece::Kind::kHead)                                 ? Role::kHead
+         : holds(Piece::Kind::kBody) || holds(Piece::Kind::kMessage) ? Role::kBody
+                                                                     : Role::kControl;
 }
 
 Pace pace_of(const Event& event, const Cause& cause) {
@@ -123,7 +124,7 @@ std::string_view obstacle_in(const Transcript& transcript) {
   std::set<uint32_t> asked;
   for (const Event& event : transcript.events.client) {
     for (const Piece& piece : event.pieces) {
-      if (piece.kind != Piece::Kind::kBody && !piece.head && piece.frame.empty()) {
+      if (piece.kind < Piece::Kind::kBody && !piece.head && piece.frame.empty()) {
         return "had a request's head that spans records";
       }
       if (piece.kind == Piece::Kind::kBody && !asked.contains(piece.stream)) {
@@ -132,7 +133,8 @@ std::string_view obstacle_in(const Transcript& transcript) {
       if (piece.head && !asked.insert(piece.stream).second) {
         return "sent trailers";
       }
-      if (piece.head && (piece.head->method == "HEAD" || !piece.head->target.starts_with('/'))) {
+      if (piece.head && (piece.head->method == "HEAD" || piece.head->method == "CONNECT" ||
+                         !piece.head->target.starts_with('/'))) {
         return "made a HEAD or proxy request";
       }
     }
@@ -144,7 +146,7 @@ std::string_view obstacle_in(const Transcript& transcript) {
       return "went on after close_notify";
     }
   }
-  return {};
+  return socket_obstacle_in(transcript);
 }
 
 }  // namespace
@@ -160,6 +162,7 @@ class Cutter::Job {
 
   void run() {
     recording_.resumed = transcript_.resumed;
+    recording_.socket = is_socket(transcript_);
     for (const Side side : transcript_.order()) {
       add_beat(side, numbers_[side].size());
     }
@@ -172,7 +175,7 @@ class Cutter::Job {
     }
     recording_.pauses.client.resize(recording_.scenes.client.size() - 1);
     recording_.pauses.server.resize(recording_.scenes.server.size());
-    for (uint32_t i = 0; i < recording_.scenes.client.size(); ++i) {
+    for (uint32_t i = 0; i < recording_.scenes.client.size() && !recording_.socket; ++i) {
       Scene& call = recording_.scenes.client[i];
       call.exchanges = find_exchanges(call, events_[{Lane::kCalls, i}]);
       call.burst = find_burst(call, events_[{Lane::kCalls, i}]);
@@ -214,7 +217,8 @@ class Cutter::Job {
       } else {
         note_answer(piece, beat);
       }
-      if (piece.kind == Piece::Kind::kBody) {
+      if (piece.kind == Piece::Kind::kBody ||
+          (piece.kind == Piece::Kind::kMessage && side == Side::kServer)) {
         note_body(site, side, piece, scene.beats.size(), event.size);
       }
     }
@@ -242,7 +246,8 @@ class Cutter::Job {
                                  !event.sent.after_ack && !has_read_request(cause),
                        .opens_scene = cause.opens_scene(),
                        .size_class = static_cast<uint8_t>(size_class),
-                       .pace = pace_of(event, cause)};
+                       .pace = pace_of(event, cause),
+                       .socket = recording_.socket};
     return cutter_.gaps_.add(kind, cause.gap, !transcript_.is_near(side));
   }
 
@@ -279,6 +284,10 @@ class Cutter::Job {
         part.size -= cookie;
         beat.size -= cookie;
       }
+    } else if (piece.is_frame()) {
+      part.kind = piece.kind == Piece::Kind::kMessage     ? Part::Kind::kMessage
+                  : piece.kind == Piece::Kind::kHeartbeat ? Part::Kind::kHeartbeat
+                                                          : Part::Kind::kSocketClose;
     } else if (piece.kind == Piece::Kind::kControl) {
       Bytes frame = place.lane == Lane::kEnding ? piece.frame : harmless(piece.frame);
       part.kind = Part::Kind::kControl;
@@ -373,7 +382,7 @@ std::string_view Cutter::add(const Transcript& transcript) {
     }
   }
   if (auto reception = find_reception(transcript, causes->server);
-      reception && transcript.is_near(Side::kServer) &&
+      reception && transcript.is_near(Side::kServer) && !is_socket(transcript) &&
       !(manners_.stalls.at(Side::kServer) && was_held_up(*reception)) &&
       profile_.receptions.size() < Profile::kMaxReceptions) {
     profile_.receptions.push_back(std::move(*reception));
@@ -406,7 +415,8 @@ void Cutter::settle_overlaps() {
     size_t calls = 0;
     size_t overlaps = 0;
     for (const auto& [site, cause] : openings_) {
-      if (site.place.lane == Lane::kCalls && (site.place.scene == 1) == first) {
+      if (site.place.lane == Lane::kCalls && (site.place.scene == 1) == first &&
+          !profile_.recordings[site.recording].socket) {
         ++calls;
         overlaps += cause.overlaps ? 1 : 0;
       }
@@ -439,7 +449,8 @@ void Cutter::settle_pauses() {
                         : lane == Lane::kPushes ? pool_of(recording, Side::kServer, scene)
                                                 : std::min<size_t>(scene, 2);
     pause_at(opening.site).gap = gaps_.add(
-        {.role = Role::kPause, .place = static_cast<uint8_t>(kind)}, length(opening), false);
+        {.role = Role::kPause, .place = static_cast<uint8_t>(kind), .socket = recording.socket},
+        length(opening), false);
   }
   profile_.gaps = gaps_.finish(manners_.stalls);
   profile_.paces = gaps_.paces();

@@ -38,6 +38,7 @@ struct GapKind {
   bool opens_scene = false;
   uint8_t size_class = 0;
   Pace pace = Pace::kAfterOwn;
+  bool socket = false;
 
   auto operator<=>(const GapKind&) const = default;
 };

@@ -6,6 +6,7 @@
 
 #include "cover/learn/cutter.hpp"
 #include "cover/learn/redaction.hpp"
+#include "cover/learn/sockets.hpp"
 #include "cover/learn/update_finder.hpp"
 #include "cover/request_writer.hpp"
 #include "wire/error.hpp"
@@ -123,7 +124,9 @@ Learner::Result Learner::finish() && {
   }
   const size_t http2 = std::ranges::count_if(
       transcripts_, [](const auto& entry) { return entry.second.protocol == Protocol::kHttp2; });
-  const Protocol protocol = 2 * http2 > transcripts_.size() ? Protocol::kHttp2 : Protocol::kHttp1;
+  const size_t pages = std::ranges::count_if(
+      transcripts_, [](const auto& entry) { return !is_socket(entry.second); });
+  const Protocol protocol = 2 * http2 > pages ? Protocol::kHttp2 : Protocol::kHttp1;
   std::optional<UpdateFinder> updates = take_window_updates(transcripts_);
   Grants grants;
   Pauses pauses;
@@ -138,7 +141,7 @@ Learner::Result Learner::finish() && {
   const Stalls stalls = std::move(finder).finish();
   Cutter cutter({grants.come_at_head(), std::move(pauses).least(), stalls});
   for (const auto& [random, transcript] : transcripts_) {
-    const std::string_view obstacle = transcript.protocol == protocol
+    const std::string_view obstacle = transcript.protocol == protocol || is_socket(transcript)
                                           ? cutter.add(transcript)
                                           : "used another version of HTTP than most";
     if (!obstacle.empty()) {

@@ -24,6 +24,25 @@ bool looks_random(std::string_view part) {
   return part.size() >= kShortest && switches >= kLeastSwitches;
 }
 
+// What a profile keeps of a field that an upgrade needs. Sites put credentials among their
+// subprotocols, and another site's page may be a private one.
+std::optional<std::string> socket_value(const Head& request, const Head::Field& field) {
+  constexpr size_t kLongestProtocols = 40;
+  const std::string& value = field.value;
+  if (absl::EqualsIgnoreCase(field.name, "sec-websocket-key")) {
+    return "";
+  }
+  if (absl::EqualsIgnoreCase(field.name, "origin")) {
+    const std::string host = request.find("host").value_or("");
+    const std::string parent =
+        std::ranges::count(host, '.') > 1 ? host.substr(host.find('.') + 1) : host;
+    const bool is_kin = value == "https://" + parent || value.ends_with("." + parent);
+    return is_kin ? std::optional(value) : std::nullopt;
+  }
+  return value.size() > kLongestProtocols || looks_random(value) ? std::nullopt
+                                                                 : std::optional(value);
+}
+
 }  // namespace
 
 std::optional<std::string> kind_of_random_path(std::string_view target) {
@@ -62,9 +81,12 @@ std::string request_line(const Head& request) {
 std::string public_fields(const Head& request) {
   std::string lines;
   for (const Head::Field& field : request.fields) {
-    if (std::ranges::any_of(kPublicFields, [&](const char* name) {
-          return absl::EqualsIgnoreCase(field.name, name);
-        })) {
+    if (request.opens_socket && is_needed_by_socket(field.name)) {
+      const auto value = socket_value(request, field);
+      lines += value ? field.name + ": " + *value + "\n" : "";
+    } else if (std::ranges::any_of(kPublicFields, [&](const char* name) {
+                 return absl::EqualsIgnoreCase(field.name, name);
+               })) {
       lines += field.name + ": " + field.value + "\n";
     }
   }

@@ -73,6 +73,10 @@ void TlsServer::on_hello(const tls::Message& message) {
   const ByteView ticket_key = offered.bytes(tls::hash_size(script_.suite));
   resumed_ = offered.ok();
 
+  if (hello.protocols() == std::vector<std::string_view>{"http/1.1"}) {
+    script_.protocol = "http/1.1";
+  }
+
   transcript_.add(message.whole);
   send_server_hello(hello, crypto::public_key(private_key));
   schedule_.emplace(script_.suite, ticket_key);
