@@ -100,7 +100,9 @@ std::vector<Candidate> find_candidates(std::span<const Census> censuses,
   std::map<std::string, Candidate> sites;
   for (const auto& [address, views] : servers) {
     std::map<std::string, uint64_t> names;
+    Kinds kinds;
     for (const Server* view : views) {
+      kinds.add(view->kinds);
       for (const auto& [name, count] : view->names) {
         names[name] += count;
       }
@@ -108,6 +110,7 @@ std::vector<Candidate> find_candidates(std::span<const Census> censuses,
     const Route route = route_of(views);
     for (const auto& [name, count] : names) {
       add_address(sites[name], address, count, route, least_round_trip);
+      sites[name].kinds.add(kinds);
     }
   }
   std::vector<Candidate> candidates;

@@ -19,6 +19,8 @@ struct Candidate {
   bool by_two_clocks = false;
   // Why a survey would be in vain. Empty if nothing speaks against it.
   std::string obstacle;
+  // Of its addresses' connections, which other sites may share.
+  Kinds kinds;
 };
 
 // Those with no obstacle come first, and among them those with the most connections that cross both

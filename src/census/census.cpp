@@ -31,6 +31,12 @@ Sample sample_of(const Json& list) {
 Server server_of(const Json& row) {
   Server server{row.at("client_hellos"), row.at("server_hellos"),   row.at("tls13"),
                 row.at("names"),         sample_of(row.at("syns")), sample_of(row.at("syn_acks"))};
+  // A census of an earlier release followed no connection.
+  server.kinds.all = row.value("followed", uint64_t{0});
+  for (size_t kind = 0; kind < kKindNames.size(); ++kind) {
+    server.kinds.counts[kind] =
+        std::min(server.kinds.all, row.value(std::string(kKindNames[kind]), uint64_t{0}));
+  }
   for (const auto& [name, count] : server.names) {
     if (!config::is_site_name(name) || count == 0) {
       throw Error("it is damaged at the name {}", Json(name).dump(-1, ' ', true));
@@ -60,12 +66,16 @@ void Sample::add(Sighting sighting) {
 std::string Census::to_text() const {
   Json rows = Json::object();
   for (const auto& [address, server] : servers) {
-    rows[address.to_string()] = {{"client_hellos", server.client_hellos},
-                                 {"server_hellos", server.server_hellos},
-                                 {"tls13", server.tls13},
-                                 {"names", server.names},
-                                 {"syns", json_of(server.syns)},
-                                 {"syn_acks", json_of(server.syn_acks)}};
+    Json& row = rows[address.to_string()] = {{"client_hellos", server.client_hellos},
+                                             {"server_hellos", server.server_hellos},
+                                             {"tls13", server.tls13},
+                                             {"names", server.names},
+                                             {"syns", json_of(server.syns)},
+                                             {"syn_acks", json_of(server.syn_acks)},
+                                             {"followed", server.kinds.all}};
+    for (size_t kind = 0; kind < kKindNames.size(); ++kind) {
+      row[std::string(kKindNames[kind])] = server.kinds.counts[kind];
+    }
   }
   return Json{{"census", kVersion},
               {"from", from.time_since_epoch().count()},

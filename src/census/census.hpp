@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "census/usage.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -49,6 +50,8 @@ struct Server {
   std::map<std::string, uint64_t> names;
   Sample syns;
   Sample syn_acks;
+  // Of the connections that were followed.
+  Kinds kinds;
 
   bool operator==(const Server&) const = default;
 };

@@ -59,7 +59,13 @@ void Counter::count(ByteView start, uint32_t size, Time at) {
   }
   const ByteView payload =
       start.first(std::min<size_t>(start.size(), layout.end)).subspan(layout.payload);
+  if (step == Step::kLater && !servers_.contains(ends.decoy.address)) {
+    return;
+  }
   Entry& server = server_at(ends.decoy.address);
+  if (sender_of(step) == Side::kClient && is_followed(ends.client.port)) {
+    server.followed.add(ends.client.port, layout, at);
+  }
   if (step == Step::kSyn) {
     server.syns.add(sighting_of(ends.client.port, layout.seq, at));
   } else if (step == Step::kSynAck) {
@@ -68,7 +74,7 @@ void Counter::count(ByteView start, uint32_t size, Time at) {
     if (server.server_hellos.add(ends.client.port) && chooses_tls13(payload)) {
       ++server.tls13;
     }
-  } else {
+  } else if (step == Step::kClientHello) {
     server.client_hellos.add(ends.client.port);
     if (const std::optional<std::string> name = name_asked_for(payload)) {
       name_at(server, *name).add(ends.client.port);
@@ -90,12 +96,15 @@ Census Counter::census(Time now) const {
         names[name] = tally.count;
       }
     }
+    Kinds kinds = server.followed.kinds();
+    std::ranges::replace_if(kinds.counts, [](uint64_t count) { return count < kLeastReported; }, 0);
     census.servers[address] = {.client_hellos = server.client_hellos.count,
                                .server_hellos = server.server_hellos.count,
                                .tls13 = server.tls13,
                                .names = std::move(names),
                                .syns = server.syns,
-                               .syn_acks = server.syn_acks};
+                               .syn_acks = server.syn_acks,
+                               .kinds = kinds};
   }
   return census;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "census/census.hpp"
+#include "census/followed.hpp"
 
 namespace refract::census {
 
@@ -50,6 +51,7 @@ class Counter {
     std::map<std::string, Tally> names;
     Sample syns;
     Sample syn_acks;
+    Followed followed;
   };
 
   [[nodiscard]] bool is_client(const IpAddress& address) const;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The four packets of an HTTPS connection that a census reads. The kernel picks them out with this
-// code too.
+// The packets that a census reads: four of each HTTPS connection, and all that the clients of a few
+// send. The kernel picks them out with this code too.
 
 #include "wire/frame.hpp"
 
@@ -9,7 +9,10 @@ namespace refract::census {
 
 inline constexpr uint16_t kPort = 443;
 
-enum class Step : uint8_t { kNone, kSyn, kSynAck, kClientHello, kServerHello };
+enum class Step : uint8_t { kNone, kSyn, kSynAck, kClientHello, kServerHello, kLater };
+
+// One port in 32. Linux gives clients the even ones, so the lowest bit is passed over.
+inline bool is_followed(uint16_t client_port) { return (client_port >> 1) % 32 == 21; }
 
 // Whichever way the frame goes, `layout` gets its source as the decoy and its target as the client.
 inline Step step_of(const Head& head, Layout& layout) {
@@ -29,11 +32,11 @@ inline Step step_of(const Head& head, Layout& layout) {
       record[5] == (from_server ? kServerHello : kClientHello)) {
     return from_server ? Step::kServerHello : Step::kClientHello;
   }
-  return Step::kNone;
+  return !from_server && is_followed(layout.flow.key.decoy.port) ? Step::kLater : Step::kNone;
 }
 
 inline Side sender_of(Step step) {
-  return step == Step::kSyn || step == Step::kClientHello ? Side::kClient : Side::kDecoy;
+  return step == Step::kSynAck || step == Step::kServerHello ? Side::kDecoy : Side::kClient;
 }
 
 }  // namespace refract::census

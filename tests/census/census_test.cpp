@@ -89,12 +89,46 @@ TEST_F(Counting, ItRanksSitesAndNamesWhatIsWrongWithTheRest) {
   visit({"out.example", endpoint("198.19.4.5:443")}, 700, &one_, nullptr);
   visit({"mail.example", endpoint("198.19.4.6:993")}, 700, &one_, &one_);
   EXPECT_THAT(candidates(),
-              ElementsAre(FieldsAre("large.example", _, 500, 1, 8ms, true, ""),
-                          FieldsAre("small.example", _, 10, 1, 30ms, false, ""),
-                          FieldsAre("cache.example", _, 900, 1, 1ms, false, "too near"),
-                          FieldsAre("old.example", _, 800, 1, 20ms, true, "no TLS 1.3"),
+              ElementsAre(FieldsAre("large.example", _, 500, 1, 8ms, true, "", _),
+                          FieldsAre("small.example", _, 10, 1, 30ms, false, "", _),
+                          FieldsAre("cache.example", _, 900, 1, 1ms, false, "too near", _),
+                          FieldsAre("old.example", _, 800, 1, 20ms, true, "no TLS 1.3", _),
                           FieldsAre("out.example", _, 700, 0, std::nullopt, false,
-                                    "too few cross both ways")));
+                                    "too few cross both ways", _)));
+}
+
+TEST_F(Counting, ItTellsLongConnectionsFromPagesThatLieIdle) {
+  // Each of so many times, a pause and then those bytes each way.
+  const auto use = [&](uint8_t number, int times, Duration pause, size_t up, uint32_t down) {
+    Site site{fmt::format("s{}.example", number)};
+    site.server.address.bytes[15] = number;
+    for (int visits = 0; visits < 400; ++visits) {
+      visit(site, 1, &one_, &one_);
+      uint32_t sent = client_hello(site.name).size();
+      for (int time = 1; time <= times; ++time, sent += up) {
+        send(&one_, connection_.packet(Side::kClient, tcp::kAck, sent, time * down, Bytes(up)),
+             now_ + time * pause);
+      }
+      // A keep-alive is no use.
+      for (int idle = 1; idle <= 20; ++idle) {
+        send(&one_, connection_.packet(Side::kClient, tcp::kAck, sent - 1, times * down, {}),
+             now_ + times * pause + idle * 45s);
+      }
+    }
+  };
+  use(0, 20, 3s, 30, 500);
+  use(1, 20, 3s, 0, 500);
+  use(2, 20, 10ms, 0, 200'000);
+  use(3, 300, 10ms, 1000, 0);
+  use(4, 20, 100ms, 400, 30'000);
+  for (const Candidate& site : candidates()) {
+    EXPECT_GE(site.kinds.all, 10U);
+    for (size_t kind = 0; kind < kKindNames.size(); ++kind) {
+      EXPECT_EQ(site.kinds.share(kind), site.name == fmt::format("s{}.example", kind) ? 1 : 0)
+          << site.name << " " << kKindNames[kind];
+    }
+  }
+  EXPECT_EQ(candidates().size(), 5U);
 }
 
 TEST_F(Counting, EqualCountsEachWayAreNotTheSameConnections) {
@@ -123,9 +157,9 @@ TEST_F(Counting, TheShareIsRightOverTapsOfUnequalLoad) {
 TEST_F(Counting, ClocksThatDifferRefuseNoSiteAndYieldToOneClock) {
   skew_ = -700ms;
   visit({}, 20, &one_, &other_);
-  EXPECT_THAT(candidates(), ElementsAre(FieldsAre(_, _, 20, 1, -680ms, true, "")));
+  EXPECT_THAT(candidates(), ElementsAre(FieldsAre(_, _, 20, 1, -680ms, true, "", _)));
   visit({}, 1, &one_, &one_);
-  EXPECT_THAT(candidates(), ElementsAre(FieldsAre(_, _, 21, 1, 20ms, false, "")));
+  EXPECT_THAT(candidates(), ElementsAre(FieldsAre(_, _, 21, 1, 20ms, false, "", _)));
 }
 
 TEST_F(Counting, ASitesAddressesAreJoinedUnderAnyTagsAndLabels) {
@@ -134,7 +168,7 @@ TEST_F(Counting, ASitesAddressesAreJoinedUnderAnyTagsAndLabels) {
   connection_ = Connection::ipv6();
   visit({"NEWS.example", endpoint("[2001:db8:9::9]:443")}, 10, &one_, nullptr);
   EXPECT_THAT(candidates(),
-              ElementsAre(FieldsAre("news.example", SizeIs(2), 40, 0.75, 20ms, false, "")));
+              ElementsAre(FieldsAre("news.example", SizeIs(2), 40, 0.75, 20ms, false, "", _)));
 }
 
 TEST_F(Counting, ACensusIsTheSameWhateverTheClientsAddresses) {

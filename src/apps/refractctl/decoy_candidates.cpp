@@ -1,10 +1,13 @@
 // refractctl decoy candidates
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/long_connections.hpp"
 #include "apps/refractctl/site_check.hpp"
 #include "census/candidates.hpp"
+#include "config/catalogue.hpp"
 
 namespace refract::ctl {
 namespace {
@@ -37,12 +40,44 @@ std::vector<census::Census> read_censuses(const std::vector<std::string>& files)
 
 std::string figures_of(const census::Candidate& site) {
   const size_t more = site.addresses.size() - 1;
+  const std::string shares = shares_of(site.kinds);
   return fmt::format(
-      "{} connections, {:.0f}% both ways, {}at {}{}", site.connections, 100 * site.both_ways,
+      "{} connections, {:.0f}% both ways, {}at {}{}{}", site.connections, 100 * site.both_ways,
       site.round_trip ? fmt::format("{:.1f} ms{}, ", *site.round_trip / 1.0ms,
                                     site.by_two_clocks ? " by two clocks" : "")
                       : "",
-      site.addresses.front().to_string(), more > 0 ? fmt::format(" and {} more", more) : "");
+      site.addresses.front().to_string(), more > 0 ? fmt::format(" and {} more", more) : "",
+      shares.empty() ? "" : "; " + shares);
+}
+
+// For each kind of long connection that no listed decoy has, the busiest of the `fit` that do.
+void print_lacks(const io::FleetFiles& files, const config::Fleet& fleet,
+                 std::span<const census::Candidate> fit) {
+  constexpr size_t kMostNamed = 5;
+  std::array<bool, census::kKindNames.size()> has{};
+  // Clients begin with those of the bundle.
+  for (const config::Decoy& decoy :
+       std::span(fleet.decoys).first(std::min(fleet.decoys.size(), config::kMaxStarters))) {
+    const census::Kinds kinds = io::parse_file(
+        files.resolve(decoy.profile),
+        [](std::string_view stored) { return kinds_of(cover::Profile::parse(as_bytes(stored))); });
+    for (size_t kind = 0; kind < has.size(); ++kind) {
+      has[kind] |= kinds.supplies(kind);
+    }
+  }
+  for (size_t kind = 0; kind < has.size(); ++kind) {
+    std::vector<std::string_view> names;
+    for (const census::Candidate& site : fit) {
+      if (site.kinds.supplies(kind) && names.size() < kMostNamed) {
+        names.push_back(site.name);
+      }
+    }
+    if (!has[kind]) {
+      fmt::print("# The station lacks {} ({}). {}.\n", census::kKindNames[kind], use_of(kind),
+                 names.empty() ? "No candidate showed any"
+                               : fmt::format("They were seen at {}", fmt::join(names, ", ")));
+    }
+  }
 }
 
 void print_candidates(const io::FleetFiles& files, const Options& options) {
@@ -50,12 +85,16 @@ void print_candidates(const io::FleetFiles& files, const Options& options) {
   const auto least = duration_cast<Duration>(options.relay_ms * 1ms) + kLeastSlack;
   size_t named = 0;
   size_t left_out = 0;
+  std::vector<census::Candidate> fit;
   for (const census::Candidate& site : find_candidates(read_censuses(options.files), least)) {
     const config::Decoy* known = fleet.find_decoy(site.name);
     const std::string obstacle = known == nullptr   ? site.obstacle
                                  : known->opted_out ? "opted out"
                                  : known->unlisted  ? "unlisted"
                                                     : "listed already";
+    if (obstacle.empty()) {
+      fit.push_back(site);
+    }
     if (obstacle.empty() && named++ < options.most) {
       fmt::print("{:32} # {}\n", site.name, figures_of(site));
     } else if (!obstacle.empty() && left_out++ < options.most) {
@@ -66,6 +105,7 @@ void print_candidates(const io::FleetFiles& files, const Options& options) {
   if (named == 0) {
     throw Error("of the {} site(s) that were counted, none is new and worth a survey", left_out);
   }
+  print_lacks(files, fleet, fit);
   fmt::print("# {} of {} sites are worth a survey{}.\n", named, named + left_out,
              named > options.most ? "; --most names more of them" : "");
 }

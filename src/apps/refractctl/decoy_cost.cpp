@@ -1,6 +1,9 @@
 // refractctl decoy cost
 
+#include <fmt/ranges.h>
+
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/long_connections.hpp"
 #include "apps/refractctl/pools.hpp"
 #include "config/catalogue.hpp"
 #include "config/section.hpp"
@@ -82,6 +85,26 @@ std::vector<Row> rows_of(const model::Costs& costs) {
        "answers"}};
 }
 
+void print_long_connections(std::span<const Bytes> profiles) {
+  std::array<std::vector<std::string>, census::kKindNames.size()> hosts;
+  for (const Bytes& stored : profiles) {
+    const cover::Profile profile = cover::Profile::parse(stored);
+    const census::Kinds kinds = kinds_of(profile);
+    for (size_t kind = 0; kind < hosts.size(); ++kind) {
+      if (kinds.supplies(kind)) {
+        hosts[kind].push_back(profile.host);
+      }
+    }
+  }
+  fmt::print(
+      "Its long connections; `decoy candidates` names sites with those that it has none of:\n");
+  for (size_t kind = 0; kind < hosts.size(); ++kind) {
+    fmt::print("  {:18} {}\n", census::kKindNames[kind],
+               hosts[kind].empty() ? fmt::format("none ({})", use_of(kind))
+                                   : fmt::format("{}", fmt::join(hosts[kind], ", ")));
+  }
+}
+
 void print_costs(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
   const std::vector<Bytes> profiles = profiles_of(files, hosts);
   fmt::print(
@@ -97,6 +120,7 @@ void print_costs(const io::FleetFiles& files, const std::vector<std::string>& ho
       fmt::print("The mix lacks, for {}.\n", row.lack);
     }
   }
+  print_long_connections(profiles);
 }
 
 }  // namespace
