@@ -11,11 +11,14 @@ from pathlib import Path
 from lab import lifecycle, network
 from lab.errors import LabError
 from lab.plan import Options
-from lab.runtime import CACHE, PROGRAMS, locked
+from lab.runtime import CACHE, PROGRAMS, in_parallel, locked
+from lab.traffic import lasting
 from lab.traffic.sites import ALL, LASTING
 
 # Only the waits are shorter than the survey's defaults.
 _WAITS = ["--pause", 0.1, "--seconds", 1]
+# By default, with the default pause.
+_STAY = ["--stay", 300]
 
 
 def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> None:
@@ -36,8 +39,13 @@ def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> 
             ctl("init")
         shutil.copy(lab.ca_file, folder / "ca.pem")
         ctl("set", "station", "roots", "ca.pem")
-        ctl("decoy", "survey", *names, *_WAITS,
-            *(["--visits", options.visits] if options.visits else []))
+        visits = ["--visits", options.visits] if options.visits else []
+        # Each consent needs a survey of its own.
+        surveys = [[ALL[name].server_name, *_STAY, *lasting.consent_of(name)]
+                   for name in names if name in LASTING]
+        if pages := [ALL[name].server_name for name in names if name not in LASTING]:
+            surveys.append([*pages])
+        in_parallel(lambda words: ctl("decoy", "survey", *words, *_WAITS, *visits), surveys)
 
 
 def _listed(folder: Path) -> dict[str, Path]:
@@ -49,7 +57,7 @@ def _listed(folder: Path) -> dict[str, Path]:
 def profiles(lab_name: str, options: Options) -> dict[str, Path]:
     folder = CACHE / f"surveyed-{options.visits}"
     with locked(folder.with_suffix(".lock")):
-        if names := [ALL[name].server_name for name in options.decoys
+        if names := [name for name in options.decoys
                      if name not in _listed(folder) and not ALL[name].embedded]:
             _survey(f"{lab_name[:32]}-survey", options, names, folder)
         listed = _listed(folder)

@@ -40,6 +40,15 @@ _PLAYER = """<link rel="stylesheet" href="player/mediaelementplayer.min.css">
 <script src="jquery.min.js"></script><script src="player/mediaelement-and-player.min.js"></script>
 <video src="clips/%s" controls autoplay muted></video>
 <script>$("video").mediaelementplayer()</script>"""
+_UPLOAD_PAGES = {"dokuwiki": "/lib/exe/mediamanager.php", "drop": "/"}
+_PHOTOS = Path("/usr/share/backgrounds/mate/nature")
+
+
+def consent_of(name: str) -> list[object]:
+    """The survey's words for what the site's owner has agreed to: all that the site is for."""
+    if name in _UPLOAD_PAGES:
+        return ["--consent", "--upload-page", _UPLOAD_PAGES[name], "--samples", _PHOTOS]
+    return ["--consent", "--sockets"] if "Upgrade" in LOCATIONS.get(name, "") else []
 
 
 def start_software(lab: Lab, site: Site, folder: Path) -> None:

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "cover/learn/sockets.hpp"
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
 #include "io/system/os.hpp"
@@ -26,10 +27,13 @@ struct Opened {
 };
 
 bool keeps_to(Methods methods, const cover::Transcript& transcript) {
+  if (methods < Methods::kSocketMessages && sends_messages(transcript)) {
+    return false;
+  }
   return std::ranges::all_of(transcript.events.client, [&](const cover::Event& event) {
     return std::ranges::all_of(event.pieces, [&](const cover::Piece& piece) {
       return !piece.head || methods == Methods::kAny || piece.head->method == "GET" ||
-             (methods == Methods::kGetAndPost && piece.head->method == "POST");
+             (methods >= Methods::kPost && piece.head->method == "POST");
     });
   });
 }

@@ -7,8 +7,8 @@
 
 namespace refract::ctl {
 
-// Those that a visit may use, or it is left out.
-enum class Methods : uint8_t { kGet, kGetAndPost, kAny };
+// What a visit may send, or it is left out. Each allows more than the last.
+enum class Methods : uint8_t { kGet, kPost, kSocketMessages, kAny };
 
 // Learns from capture files and the key logs that open them. Throws Error, naming the cause.
 cover::Learner::Result learn_from(const std::string& host, const std::vector<std::string>& captures,

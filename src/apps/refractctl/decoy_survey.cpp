@@ -174,7 +174,8 @@ SurveyOptions options_for(const SiteRecord& record, const Options& options) {
           pick("pause", &SurveyOptions::pause),
           record.cookie_bytes,
           pick("seconds", &SurveyOptions::timeout_seconds),
-          record.consent};
+          record.consent,
+          pick("stay", &SurveyOptions::stay)};
 }
 
 Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner,
@@ -398,14 +399,23 @@ size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, io::Descr
   return dropped;
 }
 
-void check_consent(const Examiner& examiner, Options& options) {
-  auto& [posts, page, samples] = options.consent;
+void check_consent(const io::FleetFiles& files, const Examiner& examiner, Options& options) {
+  auto& [posts, page, samples, sockets] = options.consent;
   if (posts && (options.hosts.size() != 1 || !options.file.empty())) {
     throw Error("--consent is one owner's, so name one site, and no --file");
   }
   if (posts && examiner.persona.name != "chromium") {
     throw Error(
         "--consent needs the persona chromium, since only a site's own pages may send POST");
+  }
+  // Users drop the visits that they hold only when a whole consent ends.
+  if (posts && !sockets &&
+      parse_record(read_record(files, read_unchecked_state(files), host_in(options.hosts.front())))
+          .value_or(SiteRecord())
+          .consent.sockets) {
+    throw Error(
+        "the site has consented to WebSockets too; add --sockets, or end its consent first by a "
+        "survey without --consent");
   }
   if (!page.empty() || !samples.empty()) {
     if (!page.starts_with('/')) {
@@ -484,7 +494,7 @@ std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::st
 
 void survey(const io::FleetFiles& files, Options options) {
   const Examiner examiner(files);
-  check_consent(examiner, options);
+  check_consent(files, examiner, options);
   const bool by_name = !options.hosts.empty() || !options.file.empty();
   const std::vector<std::string> hosts = hosts_to_survey(files, options);
   io::Descriptor relearning =
@@ -557,6 +567,11 @@ void add_decoy_survey(CLI::App& app) {
       ->add_option("--seconds", options->timeout_seconds,
                    "The longest of a server's timeouts to wait for, and the wait for a second look")
       ->check(CLI::Range(1, 3600));
+  command
+      ->add_option("--stay", options->stay,
+                   "The most seconds for which a page that keeps talking to its site is left open")
+      ->default_str("150 pauses")
+      ->check(CLI::Range(1.0, 1800.0));
   command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
   // Learns POSTs, and with the next two, uploads: sending 1 MB then cost 3.6 MB, against 12 to 414
   // with sites that take none. Off, since the site gets bodies that it never asked for. Give it
@@ -568,6 +583,15 @@ void add_decoy_survey(CLI::App& app) {
               "--consent", options->consent.posts,
               "The site's owner has agreed to POSTs: its pages' own, and users' with random bodies")
           ->disable_flag_override();
+  // Learns the site's WebSockets. Off, since its pages then send messages to it, and users hold
+  // sockets open that no person uses. Give it once its owner has agreed. See
+  // journal/decisions/long-connections.md.
+  command
+      ->add_flag("--sockets", options->consent.sockets,
+                 "The owner has also agreed to WebSockets: its pages' own, and users' that send "
+                 "only Pongs")
+      ->disable_flag_override()
+      ->needs(consent);
   CLI::Option* page =
       command
           ->add_option("--upload-page", options->consent.upload_page, "Its page that takes a file")

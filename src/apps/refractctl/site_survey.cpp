@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "apps/refractctl/captures.hpp"
+#include "apps/refractctl/long_connections.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
 #include "cover/request_writer.hpp"
@@ -70,10 +71,13 @@ std::string describe(const cover::Profile& profile) {
                     : kilobytes >= 100   ? "pages"
                     : mean.requests >= 5 ? "opening connections and short requests"
                                          : "chat and idle tunnels";
+  const std::string shares = shares_of(kinds_of(profile));
+  const size_t sockets = std::ranges::count_if(profile.recordings, &cover::Recording::socket);
   return fmt::format(
-      "good for {}: {} visits, of {} requests, {} KB up and {} KB down on average, sent by {}", use,
-      profile.recordings.size(), mean.requests, mean.bytes.client / 1000, kilobytes,
-      name_of(profile.habits.control));
+      "good for {}: {} visits, of {} requests, {} KB up and {} KB down on average, sent by {}{}{}",
+      use, profile.recordings.size(), mean.requests, mean.bytes.client / 1000, kilobytes,
+      name_of(profile.habits.control), shares.empty() ? "" : "; " + shares,
+      sockets == 0 ? "" : fmt::format("; {} WebSocket(s)", sockets));
 }
 
 std::string cookies_for(const io::Crawler& crawler, const SurveyOptions& options) {
@@ -123,9 +127,15 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
   if (found.record.embedder.empty()) {
     found.embedded = most_embedded(site.host, browsing, habits.visits);
   }
-  cover::Learner::Result learned =
-      learn_from(site.host, {browsing.capture()}, {browsing.key_log()},
-                 habits.may_post_to.empty() ? Methods::kGet : Methods::kGetAndPost);
+  if (browsing.saw_socket() && !habits.may_open_sockets) {
+    found.warnings.emplace_back(
+        "its pages open a WebSocket, which was blocked; if its owner agrees, survey it with "
+        "--consent --sockets");
+  }
+  cover::Learner::Result learned = learn_from(site.host, {browsing.capture()}, {browsing.key_log()},
+                                              habits.may_open_sockets ? Methods::kSocketMessages
+                                              : habits.may_post_to.empty() ? Methods::kGet
+                                                                           : Methods::kPost);
   if (learned.visits < kLeastVisits) {
     throw Error("only {} of them could be used, and a profile needs {}{}", learned.visits,
                 kLeastVisits, left_out(learned));
@@ -153,6 +163,9 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
   habits.pause = pause_of(options);
+  constexpr int kPausesInAStay = 150;
+  habits.longest_stay = options.stay > 0 ? std::chrono::duration_cast<Duration>(options.stay * 1s)
+                                         : kPausesInAStay * habits.pause;
   habits.opted_out = [&] { return examiner.opted_out(); };
   // Spares the site the visits that would show it.
   if (site.persona.is_curl() && habits.cookies.size() < cover::kOfferRoom) {
@@ -320,8 +333,16 @@ io::Browsing::Habits plan_visits(const Examiner& examiner, io::Crawler& crawler,
                                  const Embedding& embedding, const std::optional<Drift>& drift,
                                  bool has_lasted, SiteRecord& record) {
   const bool has_pages = embedding.site.empty();
-  const io::Crawler::Crawl crawl =
+  io::Crawler::Crawl crawl =
       has_pages ? crawler.find_pages(kPages) : sample(crawler, embedding.files);
+  // curl would never leave one.
+  if (!examiner.persona.is_browser() &&
+      std::erase_if(
+          crawl.pages,
+          [](const auto& page) { return page.kind == io::Crawler::Page::Kind::kStream; }) > 0 &&
+      crawl.pages.empty()) {
+    throw Error("it has only streams, which need the persona chromium");
+  }
   if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
     throw Doubted("{}", *doubt);
   }
@@ -336,6 +357,7 @@ io::Browsing::Habits plan_visits(const Examiner& examiner, io::Crawler& crawler,
                               cookies_for(crawler, record)};
   if (const Consent& consent = record.consent; consent.posts) {
     habits.may_post_to = crawler.front_page();
+    habits.may_open_sockets = consent.sockets;
     if (!consent.upload_page.empty()) {
       habits.upload_page = crawler.front_page() + consent.upload_page.substr(1);
       habits.samples = io::samples_in(consent.samples);
@@ -428,7 +450,8 @@ bool is_up_to_standard(const std::string& stored, const tls::Persona& persona) t
 
 bool holds_only_get(const cover::Profile& profile) {
   const auto is_other = [&](const cover::Part& part) {
-    return part.kind == cover::Part::Kind::kHead && !profile.texts[part.text].starts_with("GET ");
+    return part.kind == cover::Part::Kind::kMessage ||
+           (part.kind == cover::Part::Kind::kHead && !profile.texts[part.text].starts_with("GET "));
   };
   const auto has_other = [&](const cover::Scene& scene) {
     return std::ranges::any_of(scene.parts, is_other);

@@ -13,9 +13,11 @@ struct Consent {
   // The path of a page that takes a file, and a folder of files to give it. Both or none.
   std::string upload_page;
   std::string samples;
+  // Its pages, and users, may send on its WebSockets. Only beside `posts`, with which it ends.
+  bool sockets = false;
 
   bool operator==(const Consent&) const = default;
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Consent, posts, upload_page, samples)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Consent, posts, upload_page, samples, sockets)
 };
 
 struct SurveyOptions {
@@ -26,6 +28,8 @@ struct SurveyOptions {
   size_t cookie_bytes = 0;
   unsigned timeout_seconds = 330;
   Consent consent;
+  // In seconds. Zero: 150 pauses.
+  double stay = 0;
 };
 
 // How a site is surveyed, and what it was like when it was last learned.
@@ -48,7 +52,7 @@ struct SiteRecord : SurveyOptions {
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
                                               cookie_bytes, timeout_seconds, consent, learned,
                                               traits, sizes, doubted, embedder, pages, profile,
-                                              failing)
+                                              failing, stay)
 };
 
 // How a host is visited that has no pages of its own. Without a site, it has.
@@ -84,6 +88,7 @@ struct Unlearned : Error {
 // Whether it could be newly listed. Earlier learners had faults that their profiles keep.
 bool is_up_to_standard(const std::string& stored, const tls::Persona& persona);
 
+// And sends no message on a WebSocket.
 bool holds_only_get(const cover::Profile& profile);
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,

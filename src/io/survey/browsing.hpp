@@ -3,7 +3,9 @@
 #include <map>
 #include <set>
 
+#include "io/survey/child.hpp"
 #include "io/survey/crawler.hpp"
+#include "io/survey/recorder.hpp"
 #include "io/survey/tls_link.hpp"
 #include "io/system/files.hpp"
 
@@ -22,8 +24,12 @@ class Browsing {
     std::string roots;
     size_t visits = 0;
     Duration pause{};
+    // A page that keeps talking to its site is left open for a tenth of this, up to all of it.
+    Duration longest_stay{};
     // "https://HOST/" of a site that has consented to POST, or empty.
     std::string may_post_to;
+    // That site has consented to WebSockets too.
+    bool may_open_sockets = false;
     // If there are any, half of the visits give one of these files to that page.
     std::vector<Path> samples;
     std::string upload_page;
@@ -47,6 +53,8 @@ class Browsing {
   [[nodiscard]] Path capture() const { return folder_.path / "visits.pcap"; }
   [[nodiscard]] Path key_log() const { return folder_.path / "visits.keys"; }
   [[nodiscard]] const std::map<std::string, Embedded>& embedded() const { return embedded_; }
+  // Whether a page tried to open a WebSocket to the site.
+  [[nodiscard]] bool saw_socket() const { return saw_socket_; }
 
  private:
   struct Folder {
@@ -60,12 +68,28 @@ class Browsing {
     Path path;
   };
 
+  struct Reading;
+
+  static Reading draw_reading(const Habits& habits, size_t turn, crypto::Random& random);
+  static std::vector<std::string> chromium_visit(const Site& site, const Habits& habits,
+                                                 const Path& folder, const Path& extension,
+                                                 const Reading& reading);
+
   void browse(const Site& site, const Habits& habits, crypto::Random& random);
-  // After `stay`, unless that is zero, the program is asked to end. With `until_quiet`, each packet
-  // starts the stay anew.
-  void run(std::vector<std::string> command, Duration stay = {}, bool until_quiet = false) const;
+  // Returns whether the page lasts: it keeps talking to its site, or has opened a stream.
+  bool read(const Site& site, const Habits& habits, const Reading& reading);
+  // Those readings take minutes each, so several are made at once.
+  void stay_on(const Site& site, const Habits& habits, std::vector<Reading> readings,
+               crypto::Random& random);
+  [[nodiscard]] std::vector<std::string> unprivileged(std::vector<std::string> command) const;
+  // After `stay`, unless that is zero, the program is asked to end, but not before the site has
+  // been silent for `quiet`. Returns false if it was still heard `patience` after the stay.
+  bool run(std::vector<std::string> command, Duration stay = {}, Duration quiet = {},
+           Duration patience = {}) const;
 
   Folder folder_;
+  std::optional<Recorder> recorder_;
+  bool saw_socket_ = false;
   std::map<std::string, Embedded> embedded_;
 };
 

@@ -66,6 +66,37 @@ bool is_text(const std::string& type) {
                              [&](const char* kind) { return absl::StrContains(type, kind); });
 }
 
+// A browser shows XHTML that comes as plain XML too.
+bool is_html(const Crawler::Answer& answer) {
+  return absl::StrContains(answer.type, "html") ||
+         (absl::StrContains(answer.type, "/xml") && absl::StrContains(answer.body, "<html xmlns"));
+}
+
+bool is_media(const std::string& type) {
+  return std::ranges::any_of(
+      std::array{"audio/", "video/", "application/ogg", "text/event-stream", "multipart/x-mixed"},
+      [&](const char* kind) { return type.starts_with(kind); });
+}
+
+// Breaks off media of no stated length that are still coming after a few seconds.
+int watch(CURL* curl, curl_off_t length, curl_off_t /*received*/, curl_off_t /*to_send*/,
+          curl_off_t /*sent*/) {
+  constexpr double kSeconds = 3;
+  double began = 0;
+  double passed = 0;
+  const char* type = nullptr;
+  curl_easy_getinfo(curl, CURLINFO_STARTTRANSFER_TIME, &began);
+  curl_easy_getinfo(curl, CURLINFO_TOTAL_TIME, &passed);
+  curl_easy_getinfo(curl, CURLINFO_CONTENT_TYPE, &type);
+  return length == 0 && type != nullptr && is_media(type) && passed > began + kSeconds ? 1 : 0;
+}
+
+Crawler::Page::Kind kind_of(const Crawler::Answer& answer) {
+  using enum Crawler::Page::Kind;
+  const bool is_shown = is_text(answer.type) || answer.type.starts_with("image/");
+  return answer.is_endless ? kStream : is_shown ? kDocument : kFile;
+}
+
 size_t keep(char* data, size_t /*one*/, size_t size, std::string* body) {
   body->append(data, size);
   return body->size() > kMaxBody ? 0 : size;
@@ -114,6 +145,9 @@ Crawler::Crawler(const Site& site, const std::string& roots, Duration pause)
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TIMEOUT, 30L);
   set(CURLOPT_WRITEFUNCTION, keep);
+  set(CURLOPT_XFERINFOFUNCTION, watch);
+  set(CURLOPT_XFERINFODATA, curl_.get());
+  set(CURLOPT_NOPROGRESS, 0L);
   read_robots();
 }
 
@@ -148,9 +182,12 @@ Crawler::Answer Crawler::get(const std::string& url) {
   Answer answer;
   curl_easy_setopt(curl_.get(), CURLOPT_URL, url.c_str());
   curl_easy_setopt(curl_.get(), CURLOPT_WRITEDATA, &answer.body);
-  // A write error is our own limit on the size.
-  if (const CURLcode code = curl_easy_perform(curl_.get());
-      code != CURLE_OK && code != CURLE_WRITE_ERROR) {
+  const CURLcode code = curl_easy_perform(curl_.get());
+  answer.is_endless = code == CURLE_ABORTED_BY_CALLBACK;
+  if (answer.is_endless) {
+    answer.body.clear();
+  } else if (code != CURLE_OK && code != CURLE_WRITE_ERROR) {
+    // A write error is our own limit on the size.
     throw Error("cannot fetch {}: {}", url, curl_easy_strerror(code));
   }
   const auto field = [&](const char* name) -> std::string {
@@ -163,6 +200,7 @@ Crawler::Answer Crawler::get(const std::string& url) {
   answer.type = field("content-type");
   answer.server = field("server");
   answer.redirect = answer.status / 100 == 3 ? resolve(url, field("location").c_str()) : "";
+  answer.passes_settings = field("location").find_first_of("?#") != std::string::npos;
   return answer;
 }
 
@@ -178,18 +216,30 @@ Crawler::Crawl Crawler::find_pages(size_t most) {
   Crawl crawl;
   std::vector<Page>& pages = crawl.pages;
   Answer answer;
+  std::string with_settings;
   for (size_t next = 0; next < std::min(queue.size(), 2 * most) && pages.size() < most; ++next) {
     const std::string& url = queue[next];
     answer = get(url);
+    // Every visitor follows the front page's redirect, so its query is no order.
+    if (next == 0 && answer.passes_settings && is_open(answer.redirect)) {
+      with_settings = queue.emplace_back(*seen.insert(answer.redirect).first);
+    }
     enqueue(answer.redirect);
     crawl.errors += answer.is_error() ? 1 : 0;
     if (answer.status != 200) {
       continue;
     }
     crawl.answers_all_alike = pages.empty() && answer.body == robots_text_;
-    Page& page = pages.emplace_back(Page{url, answer.body.size()});
-    if (absl::StrContains(answer.type, "html")) {
-      std::ranges::for_each(links_in(url, answer.body, "//a/@href"), enqueue);
+    Page& page = pages.emplace_back(Page{.url = url,
+                                         .size = answer.body.size(),
+                                         .kind = kind_of(answer),
+                                         .entrance = url == with_settings ? front_page_ : ""});
+    if (is_html(answer)) {
+      // A player that waits to be started would never ask for its media.
+      constexpr const char* kLinks =
+          "//a/@href | (//audio | //video)[not(@autoplay)]/descendant-or-self::*"
+          "[not(self::track or self::img or self::embed)]/@src";
+      std::ranges::for_each(links_in(url, answer.body, kLinks), enqueue);
       for (const std::string& object : links_in(
                url, answer.body, "//img/@src | //script/@src | //link[@rel='stylesheet']/@href")) {
         if (is_open(object) && page.objects.size() < kMaxObjects) {
@@ -239,7 +289,7 @@ cover::Targets Crawler::unnamed(cover::Targets wanted, size_t most) {
       note(resolve(url, word.c_str()),
            absl::StrContains(answer.type, "javascript") ? Word::kOfScript : Word::kOfMarkup);
     }
-    if (absl::StrContains(answer.type, "html")) {
+    if (is_html(answer)) {
       for (const std::string& link : links_in(url, answer.body, "//a/@href")) {
         note(link, Word::kLink);
       }

@@ -28,14 +28,24 @@ class Crawler {
     std::string type;
     std::string server;
     std::string redirect;
+    // That redirect has a query or a fragment.
+    bool passes_settings = false;
+    // It is a stream that was broken off, and `body` is empty.
+    bool is_endless = false;
 
     [[nodiscard]] bool is_error() const { return status == 429 || status >= 500; }
   };
   struct Page {
+    // A browser shows a document, saves a file, and plays a stream for as long as it is left to.
+    enum class Kind : uint8_t { kDocument, kFile, kStream };
+
     std::string url;
     size_t size = 0;
     // Its scripts, styles and images on the same site.
     std::vector<std::string> objects;
+    Kind kind = Kind::kDocument;
+    // If the front page redirects here with settings for the page's scripts, visitors begin there.
+    std::string entrance;
   };
 
   struct Crawl {

@@ -33,8 +33,10 @@ if (field && !document.referrer) {
     const chosen = new DataTransfer();
     chosen.items.add(new File([blob], sample, {type: blob.type}));
     field.files = chosen.files;
+    const buttons = '[type=submit], button:not([type])';
+    const button = (field.form ?? field.closest(`div:has(${buttons})`))?.querySelector(buttons);
     for (const kind of ['input', 'change']) field.dispatchEvent(new Event(kind, {bubbles: true}));
-    field.form?.querySelector('[type=submit], button:not([type])')?.click();
+    button?.click();
   });
 })";
 
@@ -49,6 +51,12 @@ void Extension::write_to(const Path& folder) const {
                          {"resourceTypes", {"main_frame", "sub_frame", "xmlhttprequest", "ping"}}};
     rules.push_back(
         {{"id", 4}, {"priority", 2}, {"action", {{"type", "allow"}}}, {"condition", condition}});
+  }
+  if (may_open_sockets) {
+    const json condition{{"urlFilter", "|wss" + may_post_to.substr(may_post_to.find(':'))},
+                         {"resourceTypes", {"websocket"}}};
+    rules.push_back(
+        {{"id", 5}, {"priority", 2}, {"action", {{"type", "allow"}}}, {"condition", condition}});
   }
   if (!upload.empty()) {
     const std::string name = "sample" + upload.extension().string();

@@ -18,6 +18,8 @@ struct Extension {
   std::string may_post_to;
   // Unless it is empty, this file is chosen in the first page's first field for one, and sent.
   Path upload;
+  // Pages may also open WebSockets to that host.
+  bool may_open_sockets = false;
 
   void write_to(const Path& folder) const;
 };

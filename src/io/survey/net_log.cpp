@@ -1,5 +1,6 @@
 #include "io/survey/net_log.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
@@ -28,6 +29,17 @@ std::map<std::string, std::set<std::string>> fetched_by_pages(std::string_view n
     }
   }
   return urls;
+}
+
+bool names_socket(std::string_view log, std::string_view host) {
+  return std::ranges::any_of(std::array{'/', ':'}, [&](char end) {
+    return log.find("wss://" + std::string(host) + end) != std::string_view::npos;
+  });
+}
+
+bool has_event_stream(std::string_view net_log) {
+  return absl::StrContains(absl::AsciiStrToLower({net_log.data(), net_log.size()}),
+                           R"("content-type: text/event-stream)");
 }
 
 }  // namespace refract::io

@@ -10,4 +10,10 @@ namespace refract::io {
 // HTTPS on port 443. What the browser asks for by itself is left out. The log may be cut off.
 std::map<std::string, std::set<std::string>> fetched_by_pages(std::string_view net_log);
 
+// Whether that log, or Chromium's console, has the address of a WebSocket to `host`.
+bool names_socket(std::string_view log, std::string_view host);
+
+// Whether an answer in that log was an event stream.
+bool has_event_stream(std::string_view net_log);
+
 }  // namespace refract::io

@@ -1,6 +1,6 @@
 #include "io/survey/recorder.hpp"
 
-#include "wire/time.hpp"
+#include "io/system/clock.hpp"
 
 namespace refract::io {
 
@@ -38,9 +38,13 @@ Recorder::Recorder(const Endpoint& server, const Path& file)
     throw Error("cannot write a capture: {}", pcap_geterr(capture_.get()));
   }
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    while (pcap_dispatch(capture_.get(), -1, pcap_dump, reinterpret_cast<u_char*>(file_.get())) >
-               0 ||
-           !stop.stop_requested()) {
+    for (;;) {
+      if (pcap_dispatch(capture_.get(), -1, pcap_dump, reinterpret_cast<u_char*>(file_.get())) >
+          0) {
+        last_packet_ = now();
+      } else if (stop.stop_requested()) {
+        return;
+      }
       std::this_thread::sleep_for(10ms);
     }
   });

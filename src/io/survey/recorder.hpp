@@ -2,11 +2,13 @@
 
 #include <pcap/pcap.h>
 
+#include <atomic>
 #include <memory>
 #include <thread>
 
 #include "io/system/files.hpp"
 #include "wire/address.hpp"
+#include "wire/time.hpp"
 
 namespace refract::io {
 
@@ -26,7 +28,10 @@ class Recorder {
   // Throws Error if this user may not capture.
   Recorder(const Endpoint& server, const Path& file);
 
+  [[nodiscard]] Instant last_packet() const { return last_packet_; }
+
  private:
+  std::atomic<Instant> last_packet_{};
   Capture capture_;
   std::unique_ptr<pcap_dumper_t, decltype(&pcap_dump_close)> file_;
   std::jthread thread_;
