@@ -71,7 +71,7 @@ def _meet(near: Plain, far: Plain, origin: Peer) -> Peer:
     raise LabError("no datagram reached the origin")
 
 
-def _call(lab: Lab, client: Host, kind: type[Plain], size: int, seconds: int) -> Call:
+def make_call(lab: Lab, client: Host, kind: type[Plain], size: int, seconds: int) -> Call:
     """Its cost includes the visits that play on after it."""
     wire, flows = users.wire_bytes(lab, client), users.flows(lab, client)
     up, down = (Direction(f"{lab.plan.seed} {client.name} {way}", size) for way in ("up", "down"))
@@ -113,8 +113,8 @@ def _lateness(name: str, ours: list[list[float]], direct: list[list[float]]) -> 
 
 def _calls(lab: Lab, size: int, seconds: int) -> list[Figure]:
     def everyone(kind: type[Plain], span: int) -> list[Call]:
-        return in_parallel(lambda client: _call(lab, client, kind, size, span), lab.plan.clients,
-                           threads=len(lab.plan.clients))
+        return in_parallel(lambda client: make_call(lab, client, kind, size, span),
+                           lab.plan.clients, threads=len(lab.plan.clients))
 
     def hourly(calls: list[Call], span: int) -> float:
         return statistics.median(call.wire_bytes for call in calls) / span * 3600 / 1e9
