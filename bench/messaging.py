@@ -193,7 +193,7 @@ def _measure(args: Namespace) -> list[Figure]:
 
 def main() -> bool:
     parser = report.parser(__doc__)
-    parser.add_argument("--lasting", action="store_true", help="add the sites with long connections")
+    parser.add_argument("--lasting", action="store_true", help="add sites with long connections")
     parser.add_argument("--uses", nargs="+", choices=_USES, default=list(_USES))
     parser.add_argument("--users", type=int, default=3, help="of each")
     parser.add_argument("--seconds", type=int, default=280, help="of a chat, and of a silence")

@@ -33,7 +33,7 @@ std::optional<Kind> Usage::kind() const {
   if (either_way_.count >= kLastingPeriods) {
     return 2 * upward_.count >= either_way_.count ? Kind::kTalk : Kind::kStream;
   }
-  if (up_ >= kLargeUpload && up_ > down_) {
+  if (up_ >= kLargeUpload) {
     return Kind::kUpload;
   }
   return down_ >= kLargeDownload ? std::optional(Kind::kDownload) : std::nullopt;

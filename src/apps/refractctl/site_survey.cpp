@@ -343,6 +343,8 @@ io::Browsing::Habits plan_visits(const Examiner& examiner, io::Crawler& crawler,
       crawl.pages.empty()) {
     throw Error("it has only streams, which need the persona chromium");
   }
+  // A notice takes no upload, and a survey that learns none fails.
+  crawl.answers_all_alike &= record.consent.upload_page.empty();
   if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
     throw Doubted("{}", *doubt);
   }

@@ -61,7 +61,8 @@ size_t drop_rare_random_paths(std::map<ByteArray<32>, Transcript>& transcripts) 
 // Nothing unless most clients are Chromium.
 std::optional<UpdateFinder> take_window_updates(std::map<ByteArray<32>, Transcript>& transcripts) {
   const auto all = std::views::values(transcripts);
-  if (2 * std::ranges::count_if(all, UpdateFinder::follows_rule) <= std::ssize(transcripts)) {
+  if (2 * std::ranges::count_if(all, UpdateFinder::follows_rule) <=
+      std::ranges::count_if(all, std::not_fn(is_socket))) {
     return std::nullopt;
   }
   UpdateFinder finder;
