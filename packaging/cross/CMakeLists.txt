@@ -1,5 +1,7 @@
 # An archive of one folder: the program, its guide, and the licences of all that is linked into it.
 
+add_custom_target(archived)
+add_dependencies(archived refract-client)
 install(PROGRAMS $<TARGET_FILE:refract-client> DESTINATION . COMPONENT archive)
 install(FILES ../../docs/client.md ../../docs/devices.md ../../docs/threat-model.md
               ../../docs/whole-device.md ../../CHANGELOG.md
@@ -14,6 +16,8 @@ endforeach()
 install(DIRECTORY ${CMAKE_FIND_ROOT_PATH}/licences DESTINATION . COMPONENT archive)
 
 if(WIN32)
+  add_dependencies(archived refract-browser)
+  install(PROGRAMS $<TARGET_FILE:refract-browser> DESTINATION . COMPONENT archive)
   set(CPACK_GENERATOR ZIP)
   set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_windows_x86-64)
 else()
@@ -22,7 +26,10 @@ else()
                 ../browser-settings.txt
           DESTINATION . COMPONENT archive)
   set(CPACK_GENERATOR TGZ)
-  set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_linux_arm64)
+  set(name_of_aarch64 arm64)
+  set(name_of_x86_64 x86-64)
+  set(CPACK_PACKAGE_FILE_NAME
+      refract-client_${PROJECT_VERSION}_linux_${name_of_${CMAKE_SYSTEM_PROCESSOR}})
 endif()
 set(CPACK_INSTALL_CMAKE_PROJECTS ${PROJECT_BINARY_DIR} ${PROJECT_NAME} archive /)
 include(CPack)
