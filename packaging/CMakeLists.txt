@@ -1,4 +1,4 @@
-# What is installed besides the programs, and the two Debian packages.
+# What is installed besides the programs, and the Debian packages.
 
 function(install_documents part)
   set(folder ${CMAKE_INSTALL_DATADIR}/doc/refract-${part})
@@ -8,6 +8,12 @@ function(install_documents part)
 endfunction()
 
 install_documents(client)
+install(FILES ../LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract0
+        COMPONENT library)
+install(FILES ../docs/library.md ../docs/client.md
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev COMPONENT development)
+install(FILES ../LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev
+        COMPONENT development)
 install(PROGRAMS refract-device TYPE BIN COMPONENT client)
 # The launcher reads its settings from its own folder.
 install(PROGRAMS refract-browser DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT client)
@@ -43,6 +49,18 @@ set(CPACK_DEBIAN_CLIENT_PACKAGE_RECOMMENDS "iproute2, nftables")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "A local proxy that reaches blocked sites through connections to allowed ones.")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME librefract0)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The client as a shared library.")
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME librefract-dev)
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS "librefract0 (= ${PROJECT_VERSION})")
+# What the static library needs.
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_RECOMMENDS "g++, libabsl-dev, libbrotli-dev, libfmt-dev, \
+libnghttp2-dev, libsodium-dev, libssl-dev, zlib1g-dev")
+set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The client's header, static library, Go package and example.")
 set(CPACK_DEBIAN_STATION_PACKAGE_NAME refract-station)
 set(CPACK_DEBIAN_STATION_PACKAGE_SUGGESTS "chromium, curl")
 set(CPACK_DEBIAN_STATION_DESCRIPTION "The tap, the relay and refractctl, for a carrier.")

@@ -15,7 +15,12 @@ computing=(style judges units release campaigns tidy cross model kernels)
 waiting=(programs windows arm64)
 
 style() {
-  find src tests lab bench sim fuzz -name '*.[ch]pp' | xargs clang-format-19 --dry-run --Werror
+  find src tests lab bench sim fuzz example -name '*.[ch]pp' -o -name '*.[ch]' |
+    xargs clang-format-19 --dry-run --Werror
+  diff <(gofmt -l go tests) /dev/null
+  # With the header alone, so that nothing has to be built.
+  PKG_CONFIG=true CGO_CFLAGS=-I$PWD/src/io/library CGO_LDFLAGS=-Wl,--unresolved-symbols=ignore-all \
+    GOCACHE=$PWD/build/go env -C go go vet ./...
   $python -m flake8
   $python -m mypy
   $python journal/index.py --check

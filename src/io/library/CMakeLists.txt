@@ -1,2 +1,5 @@
 string(TOLOWER ${CMAKE_SYSTEM_NAME} system)
 refract_library(io_library refract_io_client FOLDERS ${system})
+if(NOT CMAKE_CROSSCOMPILING AND NOT REFRACT_SANITIZE)
+  add_subdirectory(${PROJECT_SOURCE_DIR}/packaging/library shipped)
+endif()

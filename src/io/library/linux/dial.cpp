@@ -138,7 +138,9 @@ void end_dial(int socket) {
     case 5:
       throw CodedError(REFRACT_ERROR_REFUSED, "the destination refused the connection");
     default:
-      throw Error("the client or its relay could not open the connection");
+      throw CodedError(
+          REFRACT_ERROR_OVER_LIMIT,
+          "the daily cap is spent, or the client or its relay lacks what another stream needs");
   }
 }
 

@@ -1,0 +1,3 @@
+module refraction-relay.example/refract
+
+go 1.19

@@ -1,0 +1,6 @@
+//go:build refract_static
+
+package refract
+
+// #cgo pkg-config: refract-static
+import "C"

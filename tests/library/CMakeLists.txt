@@ -1,0 +1,1 @@
+refract_test(library refract_io_library refract_cover)
