@@ -69,4 +69,5 @@ The aim was a page within 15 s. The rules allow ending a TLS stream on suspicion
 | A cut-off relay drops such streams by itself | That costs acknowledged bytes in a mere cut. |
 
 What would work is a change of the protocol. The relay reports how far the destination has acknowledged each stream. The client puts no new bytes into a tunnel that is in doubt. It may then end a TLS stream of which every byte was either delivered or never sent.
-A request that was under way at the loss would still wait. Until then, an operator shortens the wait by removing the relay.
+That was weighed again, and not built. The client learns of a loss only when a flow fails, and by then the browser's next request has left in that flow. So the one host that the user has just asked would wait as it does now, unless the client also proved that a plain flow's bytes had reached no relay.
+The gain would be 7 s after a rare fault. Every stream would pay for its reports, and a mere cut would reset idle TLS streams whose servers may have bytes under way. An operator shortens the wait by switching the relay off and removing it.

@@ -4,9 +4,10 @@ import json
 from ipaddress import ip_address, ip_network
 
 from bench import crowds
-from bench.spread import clocks
+from bench.spread import breakdown, clocks, inventory
 from bench.spread.inventory import Inventory
 from bench.spread.losses import Losses
+from bench.spread.tables import Tables
 from lab.backplane import Handoff, Kind, Step
 from lab.pcap import FlowKey
 from lab.plan import Options, Plan
@@ -91,3 +92,40 @@ def test_only_a_loss_on_its_own_way_and_at_its_own_time_excuses_a_flow(tmp_path)
     assert not harm("edge0", missing_up=[SECOND], decoy_reset=[SECOND])
     assert not harm("edge0", old_connection=[SECOND])
     assert [gap(SECOND, 100), gap(SECOND, 99), gap(3 * SECOND, 100)] == [True, False, False]
+
+
+def cells(folder):
+    (folder / "inventory").write_text(
+        "10.0.0.1 crowd0 tap0\n10.0.0.2 relay0 origin0\n10.0.0.3 relay1\n10.0.0.4 edge0\n")
+    return inventory.read(folder / "inventory", Options(), users=8)
+
+
+def test_a_relay_reaches_the_origin_on_its_own_machine_or_else_a_crowds(tmp_path):
+    machines = cells(tmp_path)
+
+    def ways(address):
+        tables = Tables(machines, address, Plan(machines.options(address)))
+        return {(way["from"], way["to"]) for way in tables.both(Conditions())[0]["routes"]}
+
+    assert {("relay0", "origin"), ("origin", "relay0")} <= ways("10.0.0.2")
+    assert ways("10.0.0.3") == {("relay1", "origin@10.0.0.1:7201")}
+    assert ("origin", "relay1@10.0.0.3:7201") in ways("10.0.0.1")
+
+
+def test_the_breakdown_counts_only_the_stretch_that_was_asked_for(tmp_path, capsys):
+    machines = cells(tmp_path)
+    for address in machines.addresses.values():
+        (tmp_path / f"{address}-1").mkdir(exist_ok=True)
+        (tmp_path / f"{address}-1" / "samples.jsonl").write_text("".join(json.dumps({
+            "time_ns": at * SECOND, "programs": {"relay": busy / 10},
+            "states": {"programs": busy, "kernel": 0, "disk": 0, "withheld": 0, "idle": at - busy},
+        }) + "\n" for at, busy in ((100, 0), (110, 10), (120, 13), (130, 23))))
+    (tmp_path / "10.0.0.1-1" / "abroad.crowd0.log").write_text("".join(json.dumps({
+        "kind": kind, "page": 1, "start": start, "seconds": seconds, "bytes": 1, "error": "",
+        "marks": [0.5, 0.75],
+    }) + "\n" for kind, start, seconds in (("direct", 90, 1), ("page", 100, 9), ("page", 115, 3))))
+    breakdown.report(machines, tmp_path, 10, 20)
+    said = capsys.readouterr().out
+    assert "| All that it names | 0.25; 0.25; 0.25; 0.25 | 2.25; 2.25; 2.25; 2.25 |" in said
+    assert "| 1 of relay, origin | 30; 30; 30 |" in said
+    assert "ms a page on relay, origin: relay 300\n" in said

@@ -1,8 +1,8 @@
-# Bug 1527: the full fleet carries under a tenth of its load (open)
+# Bug 1527: the full fleet has carried a quarter of its load at most (open)
 
 **Found** by the [design load](../../runs/design-load.md), and once listed as K41.
 
-**How it showed.** Of 3,000 pages a second 248 were carried, and 6% failed.
+**How it showed.** Of 3,000 pages a second 248 were carried, and 6% failed. Since flows that meet a queue are served, [64 cells](../../runs/cells.md) have carried 492 with 2.6% failed, and 817 with 13%.
 
 **Cause.** A queue on the way to the decoys makes flows lose their races. No seat follows that queue, so clients fall back on the back-off of [bug 16](0016-admitted-users-time-out.md).
 
