@@ -123,6 +123,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### The classifier
 
+- [Chromium's tells: window updates, the Finished, and waits](decisions/chromium-tells.md)
 - [The classifier's bed, controls and probes](decisions/classifier-method.md)
 - [The classifier](decisions/classifier.md)
 - [Why Chromium, a lone decoy and killed relays scored higher](decisions/personas-and-successors.md)
@@ -173,6 +174,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Scale, and versions compared
 
+- [The fleet in cells, and where its time goes](runs/cells.md)
 - [What final errors and queued paths cost a shard](runs/cost-of-final-errors.md)
 - [What the fixes after 0.3.0 cost: the runs that failed or were spoilt](runs/cost-of-fixes.md)
 - [Showing the design load](runs/design-load.md)

@@ -101,7 +101,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1475: anyone with a client can misuse the station](open/1475-anyone-with-a-client-can-misuse-the-station.md)
 - [Bug 1505: a page's flows queue on the user's uplink (fixed for uploads)](open/1505-flows-queue-on-the-uplink.md)
 - [Bug 1506: three features of the classifier score about 60% each (open)](open/1506-three-untraced-features.md)
-- [Bug 1507: Chromium's timer frames come at wrong times (open)](open/1507-timer-frames-at-wrong-times.md)
 - [Bug 1508: a censor sees calls, the daily cap and a persona from another system (open)](open/1508-what-else-a-censor-sees.md)
 - [Bug 1510: slow or odd handshakes are never taken over (open)](open/1510-some-flows-stay-plain.md)
 - [Bug 1521: in `no room`, an accepted stream crawls with no end (open)](open/1521-held-streams-crawl.md)
@@ -110,7 +109,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1524: a seek in a video, or a change of decoy, can take over 10 s (open)](open/1524-slow-seeks-and-slow-changes-of-decoy.md)
 - [Bug 1525: with no decoy for uploads, a megabyte sent costs tens or hundreds (open)](open/1525-dear-uploads.md)
 - [Bug 1526: by surveyed real sites, pages are slow and chats are dear (open)](open/1526-real-sites-are-slow-and-dear.md)
-- [Bug 1527: the full fleet carries under a tenth of its load (open)](open/1527-the-fleet-carries-a-tenth.md)
+- [Bug 1527: the full fleet has carried a quarter of its load at most (open)](open/1527-the-fleet-carries-a-tenth.md)
 - [Bug 1528: the client can name the wrong cause (open)](open/1528-the-wrong-cause-is-named.md)
 - [Bug 1530: downloads were cut in a long line (eased)](open/1530-downloads-are-cut-in-a-long-line.md)
 - [Bug 1544: across a split backplane, a successor speaks after the old owner's reset (open)](open/1544-a-successor-speaks-after-the-old-owners-reset.md)
@@ -729,6 +728,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1501: one damaged root certificate hid all later ones](fixed/1501-a-damaged-root-hides-the-rest.md)
 - [Bug 1502: the client read state that later state had replaced](fixed/1502-state-that-should-have-gone.md)
 - [Bug 1503: the search for a NAT64 held up a stop](fixed/1503-a-nat64-lookup-holds-up-a-stop.md)
+- [Bug 1507: Chromium's timer frames came at wrong times (fixed)](fixed/1507-timer-frames-at-wrong-times.md)
 - [Bug 1509: peers that had left used up a tap's 4,096 places (fixed)](fixed/1509-a-tap-knows-4096-peers.md)
 - [Bug 1511: errors were garbled on Windows](fixed/1511-garbled-errors-on-windows.md)
 - [Bug 1512: the lab's censor took two bytes of a page for an alert](fixed/1512-two-bytes-read-as-an-alert.md)
@@ -857,3 +857,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3471: the relay's own probes reset streams behind a dead uplink](fixed/3471-probes-reset-streams-behind-a-dead-uplink.md)
 - [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
 - [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)
+- [Bug 3680: a search for a NAT64 passed for a leak](fixed/3680-a-search-for-a-nat64-passed-for-a-leak.md)
