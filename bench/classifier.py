@@ -72,6 +72,7 @@ def arguments() -> argparse.Namespace:
                          help="more of those, as one arm; each client takes the arms in turn")
     options.add_argument("--queue-ms", type=float, default=0, metavar="MS",
                          help="what other people's queues add to a round trip to a decoy")
+    options.add_argument("--sawtooth", action="store_true", help="they grow slowly, and drain fast")
     options.add_argument("--bundle", type=int, default=1, metavar="N",
                          help="links of unequal length in each route")
     options.add_argument("--untapped", type=int, default=0, metavar="N", help="of those links")
@@ -104,7 +105,8 @@ def lab_options(args: argparse.Namespace) -> Options:
     return Options(taps=4, relays=relays, clients=args.clients,
                    first_client=args.first_client, routes=args.routes, seed=args.seed,
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
-                   queue_ms=args.queue_ms, bundle=args.bundle, untapped=args.untapped,
+                   queue_ms=args.queue_ms, sawtooth=args.sawtooth, bundle=args.bundle,
+                   untapped=args.untapped,
                    persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()))
 
 

@@ -79,6 +79,7 @@ class Options:
     # since the standard links have no such queue. Set it to judge a change on a carrier's paths.
     # See journal/decisions/queued-paths.md.
     queue_ms: float = 0
+    sawtooth: bool = False
     # The links of each tapped route, onto which each end hashes a connection, and how many of them
     # have no tap. The standard lab has no bundles. Set them likewise.
     bundle: int = 1
@@ -141,6 +142,7 @@ class Link:
     reordering: float = 0
     hold_ms: float = 0
     queue_ms: float = 0
+    sawtooth: bool = False
 
 
 @dataclass(frozen=True)
@@ -280,7 +282,7 @@ class Plan:
 
     def tap_to_decoy(self, decoy: Host) -> Link:
         return Link(self.random("distance", decoy.name).uniform(2, 20), 0.3,
-                    queue_ms=self.options.queue_ms / 2)
+                    queue_ms=self.options.queue_ms / 2, sawtooth=self.options.sawtooth)
 
     def backplane(self, a: Host, b: Host) -> Link:
         halves = (self.random("backplane", host.name).uniform(0.05, 0.25) for host in (a, b))

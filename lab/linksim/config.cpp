@@ -32,7 +32,7 @@ LinkSpec parse_link(const nlohmann::json& json, uint64_t seed) {
           .hold = milliseconds(json, "hold_ms"),
           .bits_per_second = json.value("mbit_s", 0.0) * 1e6,
           .buffer = milliseconds(json, "buffer_ms"),
-          .others = {milliseconds(json, "queue_ms"), seed}};
+          .others = {milliseconds(json, "queue_ms"), seed, json.value("sawtooth", false)}};
 }
 
 }  // namespace

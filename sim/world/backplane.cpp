@@ -278,6 +278,7 @@ std::string name_of(Kind kind) {
                                                   {Kind::kOrphan, "Orphan"},
                                                   {Kind::kPingRequest, "PingRequest"},
                                                   {Kind::kReactions, "Reactions"},
+                                                  {Kind::kQueues, "Queues"},
                                                   {Kind::kCollect, "Collect"},
                                                   {Kind::kCollected, "Collected"},
                                                   {Kind::kMeasure, "Measure"},

@@ -10,6 +10,7 @@
 #include "relay/timing/calibration.hpp"
 #include "relay/timing/departures.hpp"
 #include "relay/timing/distances.hpp"
+#include "relay/timing/queues.hpp"
 #include "relay/timing/roughness.hpp"
 #include "relay/timing/segment_sizes.hpp"
 #include "relay/timing/timers.hpp"
@@ -33,6 +34,7 @@ struct Context {
   Stats stats;
   Admission admission{stats, random};
   Distances distances;
+  Queues queues;
   SegmentSizes segment_sizes;
   // By decoy and gate.
   absl::flat_hash_map<std::pair<IpAddress, uint16_t>, Roughness> paths;

@@ -93,6 +93,11 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     return;
   }
   Tap& tap = *context_.port.find(message->header.from.node);
+  if (message->header.kind == backplane::Kind::kQueues) {
+    context_.stats.queue_readings +=
+        context_.queues.handle_report(*message, std::min(tap.to_local(message->header.time), now));
+    return;
+  }
   // A wait that urgent messages are spared is the backplane's, and another shard would fare no
   // better.
   constexpr Duration kNoQueue = 2ms;

@@ -50,6 +50,7 @@ Stats& Stats::operator+=(const Stats& other) {
   lateness += other.lateness;
   cover_bytes += other.cover_bytes;
   decoy_reactions += other.decoy_reactions;
+  queue_readings += other.queue_readings;
   useful_bytes += other.useful_bytes;
   bad_datagrams += other.bad_datagrams;
   own_failures += other.own_failures;

@@ -123,6 +123,7 @@ struct Stats {
   // How long after its deadline the earliest timer ran.
   Histogram lateness;
   uint64_t decoy_reactions = 0;
+  uint64_t queue_readings = 0;
   // The bytes of all records in both directions, and the users' bytes in them.
   uint64_t cover_bytes = 0;
   uint64_t useful_bytes = 0;

@@ -53,24 +53,38 @@ void Samples::handle_copy(const HelloCopy& copy) {
   const FlowKey key = from_client ? FlowKey{segment->source, segment->destination}
                                   : FlowKey{segment->destination, segment->source};
   const uint64_t name = Hash::of(key, shared_.hash_seed).value;
-  if (from_client && segment->has(tcp::kSyn) && flows_.size() < kMostFlows) {
-    flows_.try_emplace(name, Flow{.ends = copy.time + kLongestHandshake});
+  const tcp::Sighting seen{*segment, copy.payload, copy.time};
+  const std::optional<tcp::Reaction> reaction = time(name, from_client, seen);
+  if (reaction) {
+    add(key.decoy, *reaction, copy.time);
+  }
+  if (!from_client) {
+    queues_.add(name, key.decoy.address, seen, reaction);
+  }
+}
+
+std::optional<tcp::Reaction> Samples::time(uint64_t name, bool from_client,
+                                           const tcp::Sighting& seen) {
+  if (from_client && seen.header.has(tcp::kSyn) && flows_.size() < kMostFlows) {
+    flows_.try_emplace(name, Flow{.ends = seen.at + kLongestHandshake});
   }
   const auto flow = flows_.find(name);
   if (flow == flows_.end()) {
-    return;
+    return std::nullopt;
   }
-  const tcp::Sighting seen{*segment, copy.payload, copy.time};
-  if (segment->has(tcp::kFin | tcp::kRst)) {
+  if (seen.header.has(tcp::kFin | tcp::kRst)) {
     flows_.erase(flow);
-  } else if (from_client) {
-    flow->second.timer.handle_client(seen);
-  } else if (const auto reaction = flow->second.timer.handle_server(seen)) {
-    if (reaction->kind == tcp::Reaction::Kind::kHandshake) {
-      flow->second.ends = copy.time + kLongestFlow;
-    }
-    add(key.decoy, *reaction, copy.time);
+    return std::nullopt;
   }
+  if (from_client) {
+    flow->second.timer.handle_client(seen);
+    return std::nullopt;
+  }
+  const std::optional<tcp::Reaction> reaction = flow->second.timer.handle_server(seen);
+  if (reaction && reaction->kind == tcp::Reaction::Kind::kHandshake) {
+    flow->second.ends = seen.at + kLongestFlow;
+  }
+  return reaction;
 }
 
 void Samples::add(const Endpoint& decoy, tcp::Reaction reaction, Instant at) {

@@ -3,8 +3,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "tap/courier.hpp"
-#include "tcp/reaction_timer.hpp"
+#include "tap/queue_gauge.hpp"
 
 namespace refract::tap {
 
@@ -25,6 +24,7 @@ class SampleBudget {
 
 // Times the decoys' reactions on the sampled flows that pass here both ways, and tells the relays,
 // which follow them. It knows a flow only by a keyed hash, and sends nothing but sorted delays.
+// Every sampled flow also feeds the gauge of queues.
 class Samples {
  public:
   Samples(Shared& shared, Courier& courier) : shared_(shared), courier_(courier) {}
@@ -41,12 +41,14 @@ class Samples {
     Instant began;
   };
 
+  std::optional<tcp::Reaction> time(uint64_t name, bool from_client, const tcp::Sighting& seen);
   void add(const Endpoint& decoy, tcp::Reaction reaction, Instant at);
   void send(const Endpoint& decoy, Batch& batch, Instant now);
   void sweep(Instant now);
 
   Shared& shared_;
   Courier& courier_;
+  QueueGauge queues_{shared_, courier_};
   uint32_t round_ = 0;
   std::unordered_map<uint64_t, Flow> flows_;
   std::map<Endpoint, Batch> batches_;

@@ -18,6 +18,7 @@ Connection::Connection(Follower&& follower, const Habits& habits, const Distance
        std::span(follower.trace_.from_client).subspan(replica_.client_sightings)) {
     backlog_.push_back(seen);
   }
+  hold_answers(follower.trace_.from_client[replica_.client_sightings - 1].at - distance.met_up);
   start_with(follower.decoy_bytes());
   socket().speak(*this);
 }
@@ -149,7 +150,22 @@ Instant Connection::next_free_read() const {
 }
 
 void Connection::arrive(Instant at) {
+  const Duration wait = distance_.up.wait_at(at, random_);
   at += distance_.draw_jitter(random_);
+  reach(at + wait);
+  if (const Instant soonest = at + distance_.least_queue; soonest > last_arrival_) {
+    // What the queues lack is added on the way up, where timestamps do not show it.
+    reach(soonest - distance_.back.wait_at(last_arrival_, random_));
+    hold_answers(at);
+  }
+}
+
+// Whatever the stack sends from now on may answer the packet that came without a wait at `at`.
+void Connection::hold_answers(Instant at) {
+  out_of_queue_ = std::max(out_of_queue_, at + distance_.least_queue);
+}
+
+void Connection::reach(Instant at) {
   at = std::max({at, replica_.clock.now(), backlog_.empty() ? at : backlog_.back().at});
   // A kernel takes one packet at a time. What two made it send within one microsecond, RACK would
   // order by sequence number, and so take a resent burst for older than the new one before it.
@@ -178,6 +194,7 @@ void Connection::run_until(Instant limit) {
     if (next == read) {
       socket().read();
     } else if (next == next_backlog()) {
+      hold_answers(next - distance_.met_up);
       socket().handle_segment(backlog_.pop_front());
     } else if (next == call) {
       do_call();

@@ -102,6 +102,11 @@ class Connection final : private Socket::Output {
   [[nodiscard]] std::optional<Seq> client_end() const;
 
   [[nodiscard]] const Distance& distance() const { return distance_; }
+  // When a packet that passed the up tap at `at` reaches the stack, at the latest.
+  Instant latest_arrival(Instant at) {
+    return at + distance_.jitter +
+           std::max(distance_.up.wait_at(at, random_), distance_.least_queue);
+  }
   // When all that the stack sends until `sent` will have left. It holds once the connection has
   // ended.
   [[nodiscard]] Instant all_left_by(Instant sent) const;
@@ -143,6 +148,7 @@ class Connection final : private Socket::Output {
   struct Waiting {
     Outgoing outgoing;
     Instant sent;
+    Instant out_of_queue;
     // Nothing after this in the line needs an earlier byte.
     int64_t acked;
   };
@@ -160,6 +166,8 @@ class Connection final : private Socket::Output {
   [[nodiscard]] Instant next_read() const;
   [[nodiscard]] Instant next_free_read() const;
   void arrive(Instant at);
+  void reach(Instant at);
+  void hold_answers(Instant at);
   void run_until(Instant limit);
   void do_call();
   void deliver(int64_t offset, ByteView payload);
@@ -214,6 +222,8 @@ class Connection final : private Socket::Output {
   int64_t unwritten_ = 0;  // of a write that found the buffer full
 
   Queue<Waiting> waiting_;
+  // No packet that the stack sends from now on leaves the queue on the way back sooner.
+  Instant out_of_queue_ = Instant::min();
   Instant due_ = Instant::min();       // of the first waiting segment
   Instant leave_at_ = Instant::min();  // no sooner, whatever is due
   std::optional<Seq> last_stamp_;

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <memory>
-
-#include "crypto/random.hpp"
-#include "wire/time.hpp"
+#include "tcp/played_queue.hpp"
 
 namespace refract::tcp {
 
@@ -17,14 +14,16 @@ struct Distance {
   Duration to_gate{};
   // How much narrower the draw for the way back is, because our own delay to the gate varies too.
   Duration supplied{};
-  // What other people's traffic adds at present. All of it is played on the way back.
-  Duration queue{};
-  // The round trip that the route has shown last, if the queue is to follow that.
-  std::shared_ptr<const Duration> latest_trip;
+  // What the two queues must add at least. Part of a handshake's wait may be a longer path.
+  Duration least_queue{};
+  // What the handshake is taken to have waited in each.
+  Duration met_up{};
+  Duration met_back{};
+  PlayedQueue up;
+  PlayedQueue back;
 
   // From a packet's passing the up tap to the soonest that its answer passes the gate.
-  [[nodiscard]] Duration round_trip() const { return delay + to_gate + queue; }
-  void set_queue_by(Duration trip) { queue = std::max(trip - delay - to_gate - jitter, 0ns); }
+  [[nodiscard]] Duration round_trip() const { return delay + to_gate + least_queue; }
 
   Duration draw_jitter(crypto::Random& random) const { return up_to(jitter, random); }
   Duration draw_jitter_back(crypto::Random& random) const {

@@ -99,7 +99,7 @@ void Trace::add_jitter(const Distance& distance, uint64_t seed) {
   crypto::Random random(seed);
   Instant latest = Instant::min();
   for (Sighting& seen : from_client) {
-    seen.at = latest = std::max(latest, seen.at + distance.draw_jitter(random));
+    seen.at = latest = std::max(latest, seen.at + distance.met_up + distance.draw_jitter(random));
   }
 }
 

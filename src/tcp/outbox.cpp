@@ -29,7 +29,9 @@ void Connection::start_at(int64_t sent, bool fin_sent) {
 
 void Connection::send(const Outgoing& outgoing) {
   if (waiting_.size() < kMaxWaiting) {
-    waiting_.push_back({outgoing, socket().sender().leaves_at(), socket().sender().acked()});
+    const Instant sent = socket().sender().leaves_at();
+    out_of_queue_ = std::max(out_of_queue_, sent + distance_.back.wait_at(sent, random_));
+    waiting_.push_back({outgoing, sent, out_of_queue_, socket().sender().acked()});
     if (waiting_.size() == 1) {
       draw_due();
       // Early, so that the answer is there when the distance has passed.
@@ -40,15 +42,12 @@ void Connection::send(const Outgoing& outgoing) {
 
 // Each packet has its own jitter, and none overtakes another.
 void Connection::draw_due() {
-  if (distance_.latest_trip && !socket().ending()) {
-    distance_.set_queue_by(*distance_.latest_trip);
-  }
-  due_ = std::max(due_, waiting_.front().sent + distance_.delay + distance_.queue +
-                            distance_.draw_jitter_back(random_));
+  due_ = std::max(
+      due_, waiting_.front().out_of_queue + distance_.delay + distance_.draw_jitter_back(random_));
 }
 
 Instant Connection::all_left_by(Instant sent) const {
-  return std::max(due_, sent + distance_.delay + distance_.queue + 2 * distance_.jitter);
+  return std::max(due_, std::max(sent, out_of_queue_) + distance_.delay + 2 * distance_.jitter);
 }
 
 // A client's repeat draws a new flow label. Our lateness must not bring it into one burst with the

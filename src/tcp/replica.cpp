@@ -5,7 +5,7 @@ namespace {
 
 // When the decoy sent what passed the gate at `passed`, in the stack's time.
 Instant sent_at(Instant passed, const Distance& distance) {
-  return passed - distance.round_trip() - distance.jitter / 2;
+  return passed - distance.delay - distance.to_gate - distance.met_back - distance.jitter / 2;
 }
 
 // When the client's first ACK reached the decoy. That is the birth of its socket.

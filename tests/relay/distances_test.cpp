@@ -142,25 +142,35 @@ TEST_F(DistancesTest, AFlowToANearerServerKeepsItsOwnRoundTripOrStaysPlain) {
   }
 }
 
-TEST_F(DistancesTest, AWideJitterOnOnePathIsPlayedInFullWhateverAFlowsOwnTrips) {
+TEST_F(DistancesTest, AJitterOfUnderAMillisecondIsPlayedInFullWhateverAFlowsOwnTrips) {
   for (int i = 0; i < 600; ++i) {
-    const Duration syn = trip(10ms, 3ms);
-    const auto played = play(syn, trip(10ms, 3ms));
+    const Duration syn = trip(10ms, 750us);
+    const auto played = play(syn, trip(10ms, 750us));
     if (i >= 300) {
-      ASSERT_NEAR(played.value().delay / 1.0us, 10'000, 700) << i;
-      ASSERT_NEAR(played.value().jitter / 1.0us, 3000, 700) << i;
+      ASSERT_NEAR(played.value().delay / 1.0us, 10'000, 175) << i;
+      ASSERT_NEAR(played.value().jitter / 1.0us, 750, 175) << i;
     }
   }
 }
 
 TEST_F(DistancesTest, AWayThatHasGrownByLessThanItsJitterIsNotPlayedAtItsOldLength) {
   for (int i = 0; i < 255; ++i) {
+    const Duration syn = trip(10ms, 750us);
+    play(syn, trip(10ms, 750us));
+  }
+  // As likely on the old way as on one whose least round trip is 10.25 ms.
+  const Duration played = play(10875us, 10875us).value().delay;
+  KNOWN_BUG(141, { EXPECT_GT(played, 10200us); });
+}
+
+TEST_F(DistancesTest, TripsThatVaryByMoreAreAQueueWhichHidesNoLongerWay) {
+  for (int i = 0; i < 255; ++i) {
     const Duration syn = trip(10ms, 3ms);
     play(syn, trip(10ms, 3ms));
   }
-  // As likely on the old way as on one whose least round trip is 11 ms.
-  const Duration played = play(13500us, 13500us).value().delay;
-  KNOWN_BUG(141, { EXPECT_GT(played, 10800us); });
+  const tcp::Distance played = play(13500us, 13500us).value();
+  EXPECT_EQ(played.delay, 13500us);
+  EXPECT_LT(played.jitter, 500us) << "or bursts would be torn apart";
 }
 
 TEST_F(DistancesTest, SynsThatMetAQueueMakeNoPath) {
@@ -174,24 +184,6 @@ TEST_F(DistancesTest, AFlowWhoseTripsAgreeMayBeOnALongerPathAndKeepsItsOwnDistan
   feed(100, 10ms, 300us);
   const tcp::Distance played = play(17ms, 17200us).value();
   EXPECT_EQ(played.delay, 17ms);
-  EXPECT_EQ(played.queue, 0ns);
-}
-
-TEST_F(DistancesTest, AFlowThatMetAQueueStartsAtItsOwnTripAboveItsRoutesDistance) {
-  for (int i = 0; i < 100; ++i) {
-    const Duration syn = trip(10ms, 300us);
-    play(syn, trip(10ms, 300us));
-  }
-  const tcp::Distance played = play(40ms, 22ms).value();
-  EXPECT_NEAR(played.delay / 1.0us, 10'000, 200);
-  EXPECT_EQ(played.round_trip() + played.jitter, 22ms);
-}
-
-TEST(FirstTrips, OnlyThoseThatTheNetworkAloneHasTimedShowAQueue) {
-  const auto show = [](FirstTrips trips) { return trips.show_a_queue(300us); };
-  EXPECT_TRUE(show({.syn = 20ms, .hello = 30ms, .is_pair = true, .is_hello_prompt = true}));
-  EXPECT_FALSE(show({.syn = 20ms, .hello = 30ms, .is_pair = true})) << "the server may be slow";
-  EXPECT_FALSE(show({.syn = 30ms, .hello = 20ms})) << "the SYN-ACK may answer a later SYN";
 }
 
 TEST(FirstTrips, NoneIsPlayedThatIsShorterThanOurOwnWayToTheGate) {
@@ -205,17 +197,15 @@ TEST_F(DistancesTest, AQueueOnTheLongerOfTwoPathsNeverDrainsIntoTheShorter) {
     const Duration syn = trip(least, 300us);
     play(syn, trip(least, 300us));
   }
-  EXPECT_NEAR(play(38ms, 34ms).value().delay / 1.0us, 30'000, 200);
-  EXPECT_NEAR(play(58ms, 34ms).value().delay / 1.0us, 30'000, 200);
-  EXPECT_NEAR(play(18ms, 14ms).value().delay / 1.0us, 10'000, 200);
+  EXPECT_EQ(play(38ms, 34ms).value().delay, 34ms);
+  EXPECT_EQ(play(58ms, 34ms).value().delay, 34ms);
 }
 
 TEST_F(DistancesTest, NorDoesOneOnALongerPathThatFewFlowsHaveTaken) {
   feed(100, 10ms, 300us);
   feed(3, 30ms, 300us);
-  EXPECT_EQ(play(38ms, 34ms).value().delay, 30ms) << "its own queue has moved by only 4 ms";
-  const Duration least = play(58ms, 34ms).value().delay;
-  KNOWN_BUG(3491, { EXPECT_GT(least, 29ms); });
+  EXPECT_GT(play(38ms, 34ms).value().delay, 29ms);
+  EXPECT_GT(play(58ms, 34ms).value().delay, 29ms);
 }
 
 TEST_F(DistancesTest, OneShortTripMayBeACopysAndShortensNoWay) {

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -98,15 +97,13 @@ TEST_F(TooSoon, ASynAckThatEchoesAnEarlierSynGivesNoDistance) {
   EXPECT_EQ(first_answer(offer_with_echo(kSynStamp, 10ms)), 10ms);
 }
 
-// Its SYN waits 20 ms in a queue and its hello 8, and then other flows find the queue shorter.
-TEST_F(TooSoon, AQueuedFlowSpeedsUpWithItsRouteButNeverBeyondItsPath) {
+// Its SYN waits 20 ms in a queue and its hello 8. But its path may as well be 18 ms long.
+TEST_F(TooSoon, AQueuedFlowDoesNotSpeedUpWithOtherFlows) {
   learn_route();
   Conversation& queued = offer_with_echo(kSynStamp, 30ms, 18ms);
   EXPECT_EQ(first_answer(queued), 18ms);
   offer_with_echo(kSynStamp, 13ms, 13ms);
-  EXPECT_EQ(time_to_answer(queued), 13ms);
-  offer_with_echo(kSynStamp, 4ms, 4ms);
-  EXPECT_EQ(time_to_answer(queued), 10ms);
+  EXPECT_EQ(time_to_answer(queued), 18ms);
 }
 
 TEST_F(TooSoon, ACalmFlowIsNotHeldUpByAnothersQueue) {
@@ -124,8 +121,14 @@ TEST_F(TooSoon, ACalmFlowSlowsDownOnceAllOthersMeetAQueue) {
   for (int i = 0; i < 4; ++i) {
     offer_with_echo(kSynStamp, 18ms, 16ms);
   }
-  const Duration answered_in = time_to_answer(calm);
-  KNOWN_BUG(3420, { EXPECT_GE(answered_in, 15ms); });
+  for (int i = 0; i < 30; ++i) {
+    const backplane::QueueReading reading{calm.flow.key.decoy.address, 0,
+                                          7ms / backplane::QueueReading::kUnit};
+    rig.send(Conversation::kGate, reading, Kind::kQueues);
+    rig.send(Conversation::kUpTap, reading, Kind::kQueues);
+    rig.wait(backplane::QueueReading::kStep);
+  }
+  EXPECT_EQ(time_to_answer(calm), 17ms);
 }
 
 // Neither a successor nor a tap knows what the route has shown since.

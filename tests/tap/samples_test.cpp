@@ -106,5 +106,66 @@ TEST_F(Timed, AFlowThatComesBackByAnotherTapIsNot) {
   EXPECT_THAT(received(Kind::kReactions), IsEmpty());
 }
 
+// An ordinary download of a segment every 20 ms, from a decoy that is 10 ms away.
+class Gauged : public Timed {
+ protected:
+  // Each segment answers an ACK, which waits `up`, and itself waits `back`.
+  void download(uint16_t way_back, int segments, Duration up, Duration back) {
+    const auto stamp = [](Instant at) {
+      return static_cast<uint32_t>(at.time_since_epoch() / 1ms);
+    };
+    const auto send = [&](uint16_t tap, Side from, const Bytes& packet, tcp::Timestamps stamps) {
+      tcp::Segment segment = tcp::parse_segment(packet).value();
+      segment.timestamps = stamps;
+      pass(tap, from, tcp::to_packet(segment));
+    };
+    for (int i = 0; i < segments; ++i, sent += 1000) {
+      const Instant asked = now;
+      send(1, Side::kClient, sent < 0 ? flow.syn() : flow.packet(Side::kClient, tcp::kAck, 0, sent),
+           {stamp(asked), 0});
+      run(10ms + up + back);
+      send(way_back, Side::kDecoy, sent < 0 ? flow.syn_ack() : flow.down(sent, 1000),
+           {stamp(asked + 5ms + up) + 777, stamp(asked)});
+      run(10ms);
+    }
+  }
+
+  Gauged() { ++flow.id.key.client.port; }
+
+  int sent = -1000;
+};
+
+TEST_F(Gauged, RelaysHearOfEachDirectionsQueueAndOfNoFlow) {
+  download(1, 20, 0ms, 0ms);
+  EXPECT_THAT(received(Kind::kQueues), IsEmpty());
+  download(1, 20, 3ms, 8ms);
+  const Received reports = received(Kind::kQueues);
+  ASSERT_THAT(reports, testing::Not(IsEmpty()));
+  ASSERT_EQ(reports.back().body.size(), sizeof(QueueReading));
+  const auto reading = reports.back().as<QueueReading>();
+  EXPECT_EQ(reading.decoy, flow.id.key.decoy.address);
+  EXPECT_NEAR(QueueReading::wait(reading.up).value() / 1.0ms, 3, 0.7);
+  EXPECT_NEAR(QueueReading::wait(reading.back).value() / 1.0ms, 8, 0.7);
+}
+
+TEST_F(Gauged, AGateThatSeesOnlyTheWayBackReadsThat) {
+  download(2, 10, 0ms, 0ms);
+  download(2, 20, 3ms, 8ms);
+  const Received reports = received(Kind::kQueues);
+  ASSERT_THAT(reports, testing::Not(IsEmpty()));
+  const auto reading = reports.back().as<QueueReading>();
+  EXPECT_EQ(reading.up, QueueReading::kUnknown);
+  EXPECT_NEAR(QueueReading::wait(reading.back).value() / 1.0ms, 8, 0.7);
+}
+
+TEST_F(Gauged, ALongerPathIsNoQueue) {
+  for (const Duration longer : {0ms, 9ms, 0ms, 9ms}) {
+    ++flow.id.key.client.port;
+    sent = -1000;
+    download(1, 20, 0ms, longer);
+  }
+  EXPECT_THAT(received(Kind::kQueues), IsEmpty());
+}
+
 }  // namespace
 }  // namespace refract::tap::test

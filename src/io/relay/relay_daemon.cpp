@@ -222,6 +222,8 @@ void report(const relay::Stats& stats, Metrics& metrics) {
                     relay::Histogram::kBounds, stats.lateness.counts, stats.lateness.sum);
   metrics.counter("refract_relay_decoy_reactions_total", "Reactions of decoys that taps have timed",
                   stats.decoy_reactions);
+  metrics.counter("refract_relay_queue_readings_total",
+                  "Taps' readings of queues on the way to decoys", stats.queue_readings);
   metrics.counter("refract_relay_cover_bytes_total", "Bytes of records", stats.cover_bytes);
   metrics.counter("refract_relay_useful_bytes_total", "Bytes of streams", stats.useful_bytes);
   metrics.counter("refract_relay_bad_datagrams_total", "Datagrams not authentic or not fresh",

@@ -108,12 +108,7 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   if (!distance) {
     return Outcome::kUnknownDistance;
   }
-  distance_ = *distance;
-  // Any other SYN's trip may be too short, and would hurry every flow that follows it.
-  if (trips->is_pair.value_or(false)) {
-    const auto latest_trip = context_.distances.note_latest(route_, trips->quicker());
-    distance_.latest_trip = distance_.queue > 0ns ? latest_trip : nullptr;
-  }
+  distance_ = context_.queues.play(route_, *trips, *distance, context_.random);
   return std::nullopt;
 }
 

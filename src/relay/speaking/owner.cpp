@@ -235,7 +235,9 @@ std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeo
                                  Instant now) {
   const Calibration& calibration = *takeover.calibration;
   std::unique_ptr<OwnTimer> timer;
-  if (context.calibrations.may_time_flow(now)) {
+  // A queue would drown the differences that it looks for.
+  if (takeover.distance.met_up + takeover.distance.met_back == 0ns &&
+      context.calibrations.may_time_flow(now)) {
     timer = std::make_unique<OwnTimer>(takeover.calibration, takeover.follower.trace(),
                                        takeover.distance);
   }

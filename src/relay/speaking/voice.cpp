@@ -104,8 +104,8 @@ void Voice::release_held(Instant until) {
 
 void Voice::take_packet(ByteView packet, Instant at) {
   now_ = at;
-  // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
-  play(at + connection_.distance().jitter);
+  // The packet has yet to reach the server, and a write that falls due meanwhile must not see it.
+  play(connection_.latest_arrival(at));
   connection_.handle_packet(packet, at);
   if (trouble_ && trouble_->may_hurry_start && is_waiting_for_start(packet)) {
     trouble_->may_hurry_start = false;

@@ -1,7 +1,6 @@
 #include "relay/timing/distances.hpp"
 
 #include <cmath>
-#include <ranges>
 
 namespace refract::relay {
 namespace {
@@ -15,6 +14,10 @@ constexpr Duration kSlack = 3ms;
 constexpr Duration kStrayMargin = 200us;
 // How far a lone sample may lie above the least round trip of a quiet path.
 constexpr Duration kLoneSampleMargin = 600us;
+// Trips that vary by more have met a queue, which moves slowly and keeps a burst together. It hides
+// the jitter, so that is assumed.
+constexpr Duration kWidestJitter = 1ms;
+constexpr Duration kJitterInAQueue = 250us;
 // Two round trips differ by four even draws from [0, jitter]. This is the median of that difference
 // in units of the jitter, from the Irwin-Hall distribution.
 constexpr double kMedianStep = 0.403;
@@ -65,7 +68,10 @@ std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
     return std::nullopt;
   }
   const tcp::Sighting& syn_ack = trace.from_decoy.front();
-  FirstTrips trips{.syn = syn_ack.at - syn.at, .hello = answer->at - hello->at};
+  FirstTrips trips{.syn = syn_ack.at - syn.at,
+                   .hello = answer->at - hello->at,
+                   .syn_answered = syn_ack.at,
+                   .hello_answered = answer->at};
   const auto is_repeat = [&](const tcp::Sighting& seen) {
     return seen.length > 0 && seen.header.seq < hello->end() && seen.at < answer->at;
   };
@@ -82,12 +88,6 @@ bool FirstTrips::allow(Duration round_trip) const {
   // Both trips may have lost a packet, but Linux waits a second to repeat a SYN-ACK.
   constexpr Duration kLongest = 900ms;
   return round_trip > -kSlack && round_trip < std::min(hello + hello / 4 + kSlack, kLongest);
-}
-
-bool FirstTrips::show_a_queue(Duration jitter) const {
-  const Duration reach = 2 * jitter + kLoneSampleMargin;
-  return is_pair.value_or(false) &&
-         (syn > hello + reach || (is_hello_prompt && hello > syn + reach));
 }
 
 std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
@@ -111,14 +111,8 @@ std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
   if (own > kLongestOwn || own <= distance.to_gate) {
     return std::nullopt;
   }
-  if (!is_nearer && show_a_queue(distance.jitter)) {
-    // The rest of the excess may be a path that is not known yet.
-    distance.delay = std::max(distance.delay, own - abs(syn - hello) - distance.to_gate);
-    distance.set_queue_by(own);
-  } else {
-    // This may be a path of its own, on which no answer ever comes sooner.
-    distance.delay = own - distance.to_gate;
-  }
+  // This may be a path of its own, on which no answer ever comes sooner.
+  distance.delay = own - distance.to_gate;
   return distance;
 }
 
@@ -173,7 +167,13 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Du
   if (known == routes_.end() || known->second.median.size() == 0) {
     return std::nullopt;
   }
-  const auto own = path_under(route.decoy, known->second.median, trip);
+  // Such samples do not tell paths apart, so fit() has to go by the flow's own trips.
+  if (jitter(route.decoy) > kWidestJitter) {
+    return tcp::Distance{.delay = std::max(known->second.median.least() - to_gate, 0ns),
+                         .jitter = kJitterInAQueue,
+                         .to_gate = to_gate};
+  }
+  const auto own = path_of(route.decoy, known->second.median, trip);
   // Stalls can spoil the median of other routes, and the jitter, but they shorten no round trip. So
   // no answer comes much sooner than one that this very path has shown.
   const Duration unseen = std::max(kStrayMargin, kLoneSampleMargin / static_cast<int>(own.size()));
@@ -189,15 +189,6 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Du
       .delay = typical - spread, .jitter = spread, .to_gate = to_gate, .supplied = spread - left};
 }
 
-std::shared_ptr<const Duration> Distances::note_latest(const Route& route, Duration trip) {
-  std::shared_ptr<Duration>& latest = latest_[route];
-  if (!latest) {
-    latest = std::make_shared<Duration>();
-  }
-  *latest = trip;
-  return latest;
-}
-
 // The samples of the path that `trip` is of, or all of them if too few lie near it.
 std::span<const Duration> Distances::path_of(const IpAddress& decoy, const Median& all,
                                              Duration trip) const {
@@ -206,27 +197,6 @@ std::span<const Duration> Distances::path_of(const IpAddress& decoy, const Media
   // Or a trip at the edge of a path would cut off its other edge.
   near = near.empty() ? near : around(all.sorted(), middle(near), width);
   return near.size() >= kFewestOfAPath || 2 * near.size() > all.size() ? near : all.sorted();
-}
-
-// The same, but a trip that lies near no path may have met a queue on the longest one below it.
-std::span<const Duration> Distances::path_under(const IpAddress& decoy, const Median& all,
-                                                Duration trip) const {
-  const auto own = path_of(decoy, all, trip);
-  if (own.size() < all.size()) {
-    return own;
-  }
-  const Duration width = reach(decoy);
-  // Queues scatter their samples more thinly.
-  const size_t enough = std::max(kFewestOfAPath, all.size() / 8);
-  for (const Duration sample : all.sorted() | std::views::reverse) {
-    if (sample <= all.value() + width) {
-      break;
-    }
-    if (sample < trip && around(all.sorted(), sample, width).size() >= enough) {
-      return path_of(decoy, all, sample);
-    }
-  }
-  return own;
 }
 
 // How far two round trips of one path lie apart at most.

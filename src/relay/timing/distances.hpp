@@ -65,6 +65,9 @@ struct FirstTrips {
   // Whether that acknowledgement is the kernel's own, of just that one segment. Linux
   // does not delay its first, so `hello` is then a true round trip.
   bool is_hello_prompt = false;
+  // When the two answers passed the gate.
+  Instant syn_answered;
+  Instant hello_answered;
 
   // Nothing before the decoy has acknowledged some of the hello.
   static std::optional<FirstTrips> of(const tcp::Trace& trace);
@@ -74,8 +77,6 @@ struct FirstTrips {
   // This flow's distance, from that of the known path nearest to it. Where its trips contradict
   // that path, they decide. Nothing if they are too long or too short to be played.
   [[nodiscard]] std::optional<tcp::Distance> fit(tcp::Distance distance) const;
-  // Whether the two differ by more than jitter can explain, so that a queue must have moved.
-  [[nodiscard]] bool show_a_queue(Duration jitter) const;
 };
 
 // Learns each route's round trip and each decoy's jitter from many handshakes. A flow that took its
@@ -92,8 +93,6 @@ class Distances {
   // `offset` is how much longer than a handshake's the round trips of later packets are.
   [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration trip, Duration to_gate,
                                                 Duration step = {}, Duration offset = {}) const;
-  // What the route's newest flow has shown, queued or not. The result follows every later call.
-  std::shared_ptr<const Duration> note_latest(const Route& route, Duration trip);
   // Of a path to the decoy that has shown these samples, which are sorted.
   [[nodiscard]] Duration round_trip(const IpAddress& decoy, std::span<const Duration> own) const;
 
@@ -112,15 +111,12 @@ class Distances {
   RoundTrips& round_trips_of(const Route& route);
   [[nodiscard]] std::span<const Duration> path_of(const IpAddress& decoy, const Median& all,
                                                   Duration trip) const;
-  [[nodiscard]] std::span<const Duration> path_under(const IpAddress& decoy, const Median& all,
-                                                     Duration trip) const;
   [[nodiscard]] Duration reach(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter_between_flows(const IpAddress& decoy) const;
 
   absl::flat_hash_map<Route, RoundTrips> routes_;
   absl::flat_hash_map<IpAddress, Median> pooled_;
-  absl::flat_hash_map<Route, std::shared_ptr<Duration>> latest_;
   // How far each sample lay from its route's median.
   absl::flat_hash_map<IpAddress, Median> errors_;
   // How far each sample lay from the one before it on its route.

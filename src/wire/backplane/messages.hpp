@@ -83,6 +83,7 @@ enum class Kind : uint8_t {
   kOrphan,
   kPingRequest,
   kReactions,
+  kQueues,  // QueueReadings, taken at Header::time
 
   // From a shard, in a datagram that is padded with zeros. Nothing waits for the answer.
   kCollect = 48,
@@ -467,6 +468,24 @@ struct Reactions {
   Endpoint decoy;
   // By tcp::Reaction::Kind. As many delays follow, in microseconds and big-endian, 4 bytes each.
   std::array<uint16_t, 5> counts{};
+};
+
+// How long other people's queues make packets wait between the sender and a decoy.
+struct QueueReading {
+  // A tap takes a reading this often, if a sampled flow has a packet.
+  static constexpr Duration kStep = kPingInterval;
+  static constexpr Duration kUnit = 16us;
+  static constexpr uint16_t kUnknown = UINT16_MAX;
+  // A path without a queue shows up to this much.
+  static constexpr Duration kNoise = 1500us;
+
+  IpAddress decoy;
+  uint16_t up = kUnknown;
+  uint16_t back = kUnknown;
+
+  static std::optional<Duration> wait(uint16_t units) {
+    return units == kUnknown ? std::nullopt : std::optional(units * kUnit);
+  }
 };
 
 // Asks for the oldest page of the packets that the tap holds for this shard, if there is one. The

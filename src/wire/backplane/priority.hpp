@@ -11,7 +11,8 @@ constexpr bool is_urgent(Kind kind) {
   constexpr auto kBit = [](Kind each) { return uint64_t{1} << static_cast<unsigned>(each) % 64; };
   constexpr uint64_t kPatient = kBit(Kind::kEmit) | kBit(Kind::kDiverted) | kBit(Kind::kRelease) |
                                 kBit(Kind::kCollect) | kBit(Kind::kCollected) |
-                                kBit(Kind::kMeasure) | kBit(Kind::kMeasured) | kBit(Kind::kReset);
+                                kBit(Kind::kMeasure) | kBit(Kind::kMeasured) | kBit(Kind::kReset) |
+                                kBit(Kind::kQueues);
   return (kPatient >> static_cast<unsigned>(kind) % 64 & 1) == 0;
 }
 
