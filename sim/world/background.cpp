@@ -1,5 +1,6 @@
 #include "sim/world/background.hpp"
 
+#include "sim/world/network.hpp"
 #include "sim/world/tap_node.hpp"
 
 namespace refract::sim {
@@ -21,6 +22,24 @@ Bytes hello(crypto::Random& random) {
 Background::Background(World& world) : world_(world) {
   if (world.scenario.handshakes > 0) {
     world.timeline.after(kFleetStart, [this] { tick(); });
+  }
+  if (world.scenario.queue_ms > 0) {
+    world.timeline.after(kFleetStart, [this] { download(); });
+  }
+}
+
+// One endless download from each decoy through each tap, whose timestamps show the queue.
+void Background::download() {
+  for (unsigned decoy = 0; decoy < world_.decoys.size(); ++decoy) {
+    const Instant sent = world_.now() - world_.network->queue_back(decoy);
+    const tcp::Header header{.flags = tcp::kAck, .timestamps = {{static_cast<uint32_t>(sent.time_since_epoch() / 1ms)}}};
+    const Bytes packet = to_packet(tcp::Segment{header, {decoy_address(decoy, true), 443}, {user_address(0, kMostGroups), 1}});
+    for (const auto& tap : world_.taps) {
+      tap->lets_through(Side::kDecoy, packet);
+    }
+  }
+  if (world_.busy()) {
+    world_.timeline.after(20ms, [this] { download(); });
   }
 }
 

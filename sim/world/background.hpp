@@ -13,6 +13,7 @@ class Background {
 
  private:
   void tick();
+  void download();
   void play(uint64_t flow, bool is_new);
 
   World& world_;

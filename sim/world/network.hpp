@@ -30,6 +30,9 @@ class Network {
   [[nodiscard]] bool may_route(unsigned user, unsigned tap) const {
     return tap % world_.scenario.groups == user % world_.scenario.groups && !closed_.contains(tap);
   }
+  [[nodiscard]] Duration queue_back(unsigned decoy) const {
+ return decoy_paths_[decoy].down.others.wait_at(world_.now());
+}
 
  private:
   struct Path {

@@ -16,6 +16,8 @@ enum class Way : uint8_t { kUp, kBack };
 struct QueueLength {
   Instant at;
   Duration wait{};
+  // For the source to go on from, or 0.
+  size_t place = 0;
 };
 
 // Says how a route's queues go on.
@@ -38,7 +40,8 @@ class PlayedQueue {
   Duration wait_at(Instant time, crypto::Random& random) {
     constexpr Duration kLongestCatchUp = 1s;
     while (time > to_.at && source_) {
-      from_ = {std::max(to_.at, time - kLongestCatchUp), to_.wait};
+      from_ = to_;
+      from_.at = std::max(from_.at, time - kLongestCatchUp);
       to_ = source_->after(way_, from_, random);
     }
     if (from_.wait == to_.wait || time <= from_.at) {

@@ -47,7 +47,7 @@ struct QueuesTest : testing::TestWithParam<double (*)(Instant)> {
   // A flow's handshake on a path of that length, which crosses the measured queue if `shares`.
   FirstTrips shake_hands(Duration path, bool shares = true) {
     const auto trip = [&] { return path + queue_at(shares ? now : now + 12345ms); };
-    FirstTrips trips{.syn = trip(), .is_pair = true, .is_hello_prompt = true, .syn_answered = now};
+    FirstTrips trips{.syn = trip(), .is_pair = true, .is_hello_prompt = true};
     wait(90ms);
     trips.hello = trip();
     trips.hello_answered = now;
@@ -130,26 +130,9 @@ TEST_P(QueuesTest, ReadingsAloneSlowNoRouteWhoseHandshakesAreSteady) {
                    .hello = 10ms,
                    .is_pair = true,
                    .is_hello_prompt = true,
-                   .syn_answered = now - 100ms,
                    .hello_answered = now});
   }
   EXPECT_EQ(follow_played(played.back).mean, 0);
-}
-
-TEST_P(QueuesTest, AFlowIsQuickerThanItsHandshakeOnlyIfTheGateReadThatQueue) {
-  learn();
-  for (const bool measures : {true, false}) {
-    is_measured = measures;
-    wait(100ms);
-    int quicker = 0;
-    for (int i = 0; i < 200; ++i) {
-      const FirstTrips trips = shake_hands(10ms);
-      const Duration soonest = play(trips).round_trip();
-      ASSERT_GT(soonest, 9700us);
-      quicker += soonest < trips.quicker() - 2ms ? 1 : 0;
-    }
-    EXPECT_EQ(quicker > 0, measures);
-  }
 }
 
 TEST_P(QueuesTest, NoFlowOnARareLongerPathIsAnsweredSoonerThanThatAllows) {

@@ -114,9 +114,9 @@ TEST_F(VoiceTest, AStalledOwnerTakesTheAcknowledgementThatATapCouldNotSend) {
 TEST(Voice, MayCloseBeforeItHasSeenTheClientsFin) {
   Rig rig;
   size_t early = 0;
-  for (uint32_t number = 0; number < 40; ++number) {
+  for (uint32_t number = 0; number < 160; ++number) {
     Conversation talk(rig, number);
-    talk.syn_lag = 2ms * (number % 3);
+    talk.syn_lag = 350us * (number % 3);
     talk.offer_in_time();
     talk.answer_claim(Status::kOk);
     talk.acknowledge(Kind::kOwnReply, 1);

@@ -65,8 +65,7 @@ struct FirstTrips {
   // Whether that acknowledgement is the kernel's own, of just that one segment. Linux
   // does not delay its first, so `hello` is then a true round trip.
   bool is_hello_prompt = false;
-  // When the two answers passed the gate.
-  Instant syn_answered;
+  // When it passed the gate.
   Instant hello_answered;
 
   // Nothing before the decoy has acknowledged some of the hello.

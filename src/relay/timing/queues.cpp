@@ -18,8 +18,6 @@ constexpr size_t kFewestReadings = 8;
 constexpr Duration kLongestMemory = 1min;
 // Two readings that lie further apart do not show how the queue moved.
 constexpr Duration kLongestMove = 300ms;
-// The error of a reading in each direction, and jitter.
-constexpr Duration kTolerance = 1500us;
 
 template <typename Range>
 Duration spread_of(Range&& values) {
@@ -46,6 +44,7 @@ void QueueHistory::add(QueueLength reading) {
   }
   if (readings_.size() == kReadings) {
     readings_.pop_front();
+    ++forgotten_;
   }
   readings_.push_back(reading);
   queued_ += ((reading.wait > QueueReading::kNoise ? 1 : 0) - queued_) /
@@ -61,41 +60,43 @@ bool QueueHistory::has_queue(Instant now) const {
   return queued_ > kOften && is_known(now);
 }
 
-std::optional<Duration> QueueHistory::measured_at(Instant time) const {
-  const auto next = std::ranges::upper_bound(readings_, time, {}, &QueueLength::at);
-  if (next == readings_.begin() || next == readings_.end() ||
-      next->at - next[-1].at > 3 * QueueReading::kStep) {
-    return std::nullopt;
-  }
-  return next[-1].wait +
-         scaled(next->wait - next[-1].wait, 1.0 * (time - next[-1].at) / (next->at - next[-1].at));
-}
-
 std::optional<Duration> QueueHistory::live_at(Instant time) const {
   return !readings_.empty() && readings_.back().at > time - 4 * QueueReading::kStep
              ? std::optional(readings_.back().wait)
              : std::nullopt;
 }
 
-// The best of a few past moves, so that nothing is assumed of a queue's shape or speed.
+// Replays the past for as long as its readings are close, so nothing is assumed of a queue's shape
+// or speed. At a gap it goes on from the best of a few other places.
 QueueLength QueueHistory::after(QueueLength last, std::optional<Duration> goal,
                                 crypto::Random& random) const {
-  QueueLength next{last.at + kLongestMove, goal.value_or(last.wait)};
+  // What is left of a difference from the past after each move.
+  constexpr double kFading = 0.75;
+  const auto is_move = [&](size_t index) {
+    return index < readings_.size() - 1 &&
+           readings_[index + 1].at - readings_[index].at <= kLongestMove;
+  };
+  const auto move = [&](size_t index) -> QueueLength {
+    const QueueLength& from = readings_[index];
+    const QueueLength& to = readings_[index + 1];
+    return {last.at + (to.at - from.at),
+            std::max(to.wait + scaled(last.wait - from.wait, kFading), 0ns),
+            forgotten_ + index + 1};
+  };
+  if (!goal && last.place > forgotten_ && is_move(last.place - forgotten_)) {
+    return move(last.place - forgotten_);
+  }
+  QueueLength next{last.at + kLongestMove, last.wait};
   Duration least_error = Duration::max();
   static_assert(kReadings <= 256);
   for (const uint8_t dice : random.bytes<16>()) {
-    const size_t index = dice * (readings_.size() - 1) / 256;
-    const QueueLength& from = readings_[index];
-    const QueueLength& to = readings_[index + 1];
-    const Duration moved = std::max(last.wait + to.wait - from.wait, 0ns);
-    const Duration error = abs(goal ? *goal - moved : from.wait - last.wait);
-    if (to.at - from.at <= kLongestMove && error < least_error) {
-      least_error = error;
-      next = {last.at + (to.at - from.at),
-              goal.value_or(std::min(moved, std::max(last.wait, 2 * to.wait)))};
+    if (const size_t index = dice * readings_.size() / 256; is_move(index)) {
+      const Duration error = abs(readings_[index].wait - last.wait) + abs(goal ? readings_[index + 1].wait - *goal : 0ns);
+      next = error < least_error ? move(index) : next;
+      least_error = std::min(least_error, error);
     }
   }
-  return next;
+  return goal ? QueueLength{next.at, *goal} : next;
 }
 
 Duration QueueHistory::draw(crypto::Random& random) const {
@@ -142,42 +143,20 @@ class Queues::RouteQueues final : public tcp::QueueSource {
       return {last.at + kLongestMove, 0ns};
     }
     const QueueLength next =
-        model.history->after({last.at, scaled(last.wait, 1 / model.scale)},
+        model.history->after({last.at, scaled(last.wait, 1 / model.scale), last.place},
                              model.is_own ? model.history->live_at(last.at) : std::nullopt, random);
-    return {next.at, scaled(next.wait, model.scale)};
-  }
-
-  // How long the route's queues were when an answer passed the gate, as far as taps saw them.
-  [[nodiscard]] std::optional<Duration> measured_at(Instant time) const {
-    const auto back = of_gate_->back.measured_at(time);
-    return back ? std::optional(*back + of_up_tap_->up.measured_at(time).value_or(0ns)) : back;
-  }
-
-  // The flow's round trip with no queue, if it has provably crossed the measured ones: its two
-  // trips differ, and each is the route's least plus the queues of its moment.
-  [[nodiscard]] std::optional<Duration> proven_trip(const FirstTrips& trips) const {
-    const auto for_syn = measured_at(trips.syn_answered);
-    const auto for_hello = measured_at(trips.hello_answered);
-    if (!for_syn || !for_hello || !trips.is_pair.value_or(false) ||
-        abs(trips.syn - trips.hello) < 2 * kTolerance) {
-      return std::nullopt;
-    }
-    const auto [low, high] = std::minmax({trips.syn - *for_syn, trips.hello - *for_hello});
-    const Duration least = trips_.least();
-    return high - low < kTolerance && abs(high - least) < kTolerance
-               ? std::optional(std::max(high, least))
-               : std::nullopt;
+    return {next.at, scaled(next.wait, model.scale), next.place};
   }
 
   // A guess at what the flow's quicker trip has waited in each direction.
   [[nodiscard]] std::array<Duration, 2> waits_in(const FirstTrips& trips,
                                                  crypto::Random& random) const {
-    const Instant time = trips.quicker() == trips.hello ? trips.hello_answered : trips.syn_answered;
+    const Instant time = trips.hello_answered;
     std::array<Duration, 2> waits{};
     Duration longest{};
     for (const Way way : {Way::kUp, Way::kBack}) {
       if (const Model model = model_of(way, time); model.history != nullptr) {
-        const auto measured = model.is_own ? model.history->measured_at(time) : std::nullopt;
+        const auto measured = model.is_own ? model.history->live_at(time) : std::nullopt;
         waits.at(static_cast<size_t>(way)) =
             1us + (measured ? *measured : scaled(model.history->draw(random), model.scale));
         longest += scaled(model.history->longest(), model.scale);
@@ -185,7 +164,7 @@ class Queues::RouteQueues final : public tcp::QueueSource {
     }
     // More than queues can explain is a longer path.
     if (const Duration excess = trips.quicker() - trips_.least(); excess < longest) {
-      const double factor = 1.0 * std::max(excess, 0ns) / std::max(waits[0] + waits[1], 1ns);
+      const double factor = 1.0 * std::max<Duration>(excess, 1us) / std::max(waits[0] + waits[1], 1ns);
       waits = {scaled(waits[0], factor), scaled(waits[1], factor)};
     }
     return waits;
@@ -261,9 +240,6 @@ tcp::Distance Queues::play(const Route& route, const FirstTrips& trips, tcp::Dis
   distance.met_back = waited - distance.met_up;
   distance.delay -= waited;
   distance.least_queue = waited;
-  if (const auto proven = queues->proven_trip(trips)) {
-    distance.least_queue = std::clamp(*proven - distance.to_gate - distance.delay, 0ns, waited);
-  }
   // The queues go on from where the hello found them.
   const Duration last =
       waited + (trips.is_hello_prompt && waited > 0ns ? trips.hello - trips.quicker() : 0ns);

@@ -16,8 +16,6 @@ class QueueHistory {
 
   [[nodiscard]] bool is_known(Instant now) const;
   [[nodiscard]] bool has_queue(Instant now) const;
-  // Nothing unless readings lie close on both sides of that time.
-  [[nodiscard]] std::optional<Duration> measured_at(Instant time) const;
   // The last reading, if it still says something of that time.
   [[nodiscard]] std::optional<Duration> live_at(Instant time) const;
 
@@ -33,6 +31,7 @@ class QueueHistory {
 
  private:
   Queue<tcp::QueueLength> readings_;
+  size_t forgotten_ = 0;
   // The share of recent readings that showed a queue.
   double queued_ = 0;
 };
@@ -42,8 +41,8 @@ class Queues {
   // Returns how many of its readings were of use. `at` is when they were taken.
   size_t handle_report(const backplane::Message& report, Instant at);
 
-  // Has a flow follow its route's queues. It is never played nearer than `distance`, unless the
-  // taps have measured the very queue that its trips show.
+  // Has a flow follow its route's queues. It is never played nearer than `distance`: what looks
+  // like a queue in its handshake may be a longer path.
   tcp::Distance play(const Route& route, const FirstTrips& trips, tcp::Distance distance,
                      crypto::Random& random);
 
