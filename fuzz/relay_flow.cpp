@@ -10,7 +10,7 @@ using backplane::Kind;
 // An authentic message about the flow, whatever else it says.
 void send_anything(Rig& rig, const Conversation& talk, Reader& input) {
   const auto tap = static_cast<uint16_t>(1 + input.u8() % 3);
-  const auto kind = static_cast<Kind>(input.u8() % 34);
+  const auto kind = static_cast<Kind>(input.u8() % 38);
   const uint8_t number = input.u8();
   Bytes body = carries_packet(kind) ? Bytes() : to_bytes(backplane::bytes_of(talk.flow));
   append(body, input.prefixed(1));
@@ -51,8 +51,24 @@ void report(Rig& rig, Conversation& talk, Reader& input) {
                                                       .window = input.u16()}});
 }
 
+// Other flows find the way longer, and a tap says why.
+void read_queues(Rig& rig, const Conversation& talk, Reader& input) {
+  Conversation other(rig, 1 + input.u8(), Conversation::kDecoyTrip + 100us * input.u8());
+  other.acknowledges_hello = true;
+  other.offer_in_time();
+  const auto tap = static_cast<uint16_t>(1 + input.u8() % 2);
+  for (int left = input.u8() % 16; left > 0; --left) {
+    rig.send(tap, backplane::QueueReading{talk.flow.key.decoy.address, input.u16(), input.u16()},
+             Kind::kQueues);
+    rig.wait(input.u8() * 100us);
+  }
+}
+
 void step(Rig& rig, Conversation& talk, Reader& input) {
-  switch (input.u8() % 14) {
+  switch (input.u8() % 15) {
+    case 14:
+      read_queues(rig, talk, input);
+      break;
     case 10:
       // Taps' stamps may be late, or early, by microseconds or by hours.
       rig.queued_for = (input.u8() % 4 == 0 ? -1us : 1us) * (int64_t{1} << input.u8() % 34);

@@ -79,7 +79,7 @@ class Options:
     # since the standard links have no such queue. Set it to judge a change on a carrier's paths.
     # See journal/decisions/queued-paths.md.
     queue_ms: float = 0
-    sawtooth: bool = False
+    sawtooth: bool = False  # their other shape
     # The links of each tapped route, onto which each end hashes a connection, and how many of them
     # have no tap. The standard lab has no bundles. Set them likewise.
     bundle: int = 1

@@ -40,7 +40,7 @@ Run 198936 had one tell, which is described under [bug 2101](../bugs/open/2101-a
 
 ## Queued paths
 
-Reading found two ways in which a queued flow was answered sooner than its decoy could, and an older third. They are [bug 3490](../bugs/fixed/3490-a-queued-flow-is-answered-too-soon.md), and [bug 3491](../bugs/open/3491-a-queue-on-a-rare-longer-path.md) remains.
+Reading found two ways in which a queued flow was answered sooner than its decoy could, and an older third. They are [bug 3490](../bugs/fixed/3490-a-queued-flow-is-answered-too-soon.md), and [bug 3491](../bugs/fixed/3491-a-queue-on-a-rare-longer-path.md) remains.
 No fault was found in a flow's close or succession. The pointer that `tcp::Distance` had gained made clang-tidy refuse five copies.
 
 Eighteen parts of the change were taken out in turn. The relay's tests failed for only six. New tests catch ten more, among them the frozen queue of a closing flow and the round trip in a will.

@@ -32,8 +32,10 @@ Background::Background(World& world) : world_(world) {
 void Background::download() {
   for (unsigned decoy = 0; decoy < world_.decoys.size(); ++decoy) {
     const Instant sent = world_.now() - world_.network->queue_back(decoy);
-    const tcp::Header header{.flags = tcp::kAck, .timestamps = {{static_cast<uint32_t>(sent.time_since_epoch() / 1ms)}}};
-    const Bytes packet = to_packet(tcp::Segment{header, {decoy_address(decoy, true), 443}, {user_address(0, kMostGroups), 1}});
+    const tcp::Header header{
+        .flags = tcp::kAck, .timestamps = {{static_cast<uint32_t>(sent.time_since_epoch() / 1ms)}}};
+    const Bytes packet = to_packet(
+        tcp::Segment{header, {decoy_address(decoy, true), 443}, {user_address(0, kMostGroups), 1}});
     for (const auto& tap : world_.taps) {
       tap->lets_through(Side::kDecoy, packet);
     }

@@ -31,8 +31,8 @@ class Network {
     return tap % world_.scenario.groups == user % world_.scenario.groups && !closed_.contains(tap);
   }
   [[nodiscard]] Duration queue_back(unsigned decoy) const {
- return decoy_paths_[decoy].down.others.wait_at(world_.now());
-}
+    return decoy_paths_[decoy].down.others.wait_at(world_.now());
+  }
 
  private:
   struct Path {

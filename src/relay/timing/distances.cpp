@@ -68,9 +68,8 @@ std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
     return std::nullopt;
   }
   const tcp::Sighting& syn_ack = trace.from_decoy.front();
-  FirstTrips trips{.syn = syn_ack.at - syn.at,
-                   .hello = answer->at - hello->at,
-                   .hello_answered = answer->at};
+  FirstTrips trips{
+      .syn = syn_ack.at - syn.at, .hello = answer->at - hello->at, .hello_answered = answer->at};
   const auto is_repeat = [&](const tcp::Sighting& seen) {
     return seen.length > 0 && seen.header.seq < hello->end() && seen.at < answer->at;
   };

@@ -91,7 +91,8 @@ QueueLength QueueHistory::after(QueueLength last, std::optional<Duration> goal,
   static_assert(kReadings <= 256);
   for (const uint8_t dice : random.bytes<16>()) {
     if (const size_t index = dice * readings_.size() / 256; is_move(index)) {
-      const Duration error = abs(readings_[index].wait - last.wait) + abs(goal ? readings_[index + 1].wait - *goal : 0ns);
+      const Duration error = abs(readings_[index].wait - last.wait) +
+                             abs(goal ? readings_[index + 1].wait - *goal : 0ns);
       next = error < least_error ? move(index) : next;
       least_error = std::min(least_error, error);
     }
@@ -164,7 +165,8 @@ class Queues::RouteQueues final : public tcp::QueueSource {
     }
     // More than queues can explain is a longer path.
     if (const Duration excess = trips.quicker() - trips_.least(); excess < longest) {
-      const double factor = 1.0 * std::max<Duration>(excess, 1us) / std::max(waits[0] + waits[1], 1ns);
+      const double factor =
+          1.0 * std::max<Duration>(excess, 1us) / std::max(waits[0] + waits[1], 1ns);
       waits = {scaled(waits[0], factor), scaled(waits[1], factor)};
     }
     return waits;

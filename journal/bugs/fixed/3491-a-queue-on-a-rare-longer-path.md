@@ -1,6 +1,6 @@
 # Bug 3491: a queue on a rare longer path can drain into a shorter one (open)
 
-**Found by** a second reader (a model), as what the fix of [bug 3490](../fixed/3490-a-queued-flow-is-answered-too-soon.md) leaves.
+**Found by** a second reader (a model), as what the fix of [bug 3490](3490-a-queued-flow-is-answered-too-soon.md) leaves.
 
 **How it shows.** A route has paths of 10 and 30 ms, and under an eighth of its samples lie near 30: that path is new or rare, or queues have scattered its samples. A flow on it meets a moving queue in its handshake.
 It is taken for a queued flow of the shorter path, and follows that path's flows down, to below 30 ms. Its decoy could never answer so soon. Before [queued paths](../../decisions/queued-paths.md), such a flow stayed plain.
