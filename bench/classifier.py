@@ -15,7 +15,8 @@ from typing import Any
 
 from bench.report import Figure, parser, report
 from lab import profiles, session
-from lab.classifier import budget, builds, in_service, newcomers, pools, scenarios, trial, turns
+from lab.classifier import (budget, builds, counts, in_service, newcomers, pools, scenarios, trial,
+                            turns)
 from lab.classifier.capture import publish
 from lab.errors import LabError
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
@@ -51,6 +52,9 @@ def arguments() -> argparse.Namespace:
                          default="refracted", help="the class to judge; orphans lost their relay")
     options.add_argument("--flows-per-recording", type=float, default=3, metavar="N",
                          help="gives the station so few recordings; 3 is a full pool at full size")
+    options.add_argument("--counts", type=int, default=0, metavar="VISITS",
+                         help="gives sites of files an access log of so many other visits;"
+                         " the build that is judged --against gets none")
     options.add_argument("--first-minute", action="store_true",
                          help="judge only the flows that a new client starts in its first minute")
     options.add_argument("--budget", action="store_true",
@@ -138,6 +142,9 @@ def record(args: argparse.Namespace) -> None:
               else profiles.learned(lab_name(), options))
     batches = {decoy: pools.batches(args.profiles, decoy) if args.profiles else []
                for decoy in listed}
+    if args.counts:
+        listed, batches = counts.copies(args.out / "counted", listed, batches, args.counts,
+                                        args.seed)
     pooled = list(chain(*batches.values()))
     publish([*listed.values(), *pooled] if args.profiles else [], args.out)
     with session.running("classifier", options, listed) as lab:
@@ -256,7 +263,7 @@ def in_arms(args: argparse.Namespace) -> bool:
     """Runs this benchmark again for each build, with the same seed and options."""
     command = [sys.executable, "-m", "bench.classifier", *sys.argv[1:],
                f"--seed={args.seed}", f"--clients={args.clients}", "--against="]
-    arms = [builds.Arm(Path(args.against), args.out / "theirs"),
+    arms = [builds.Arm(Path(args.against), args.out / "theirs", ("--counts=0",)),
             builds.Arm(PRODUCT, args.out / "ours")]
     passed = [] if args.only == "score" else builds.side_by_side(arms, [*command, "--only=record"])
     if args.only != "record":

@@ -3,6 +3,8 @@
 #include <zlib.h>
 
 #include "cover/draw.hpp"
+#include "cover/gallery.hpp"
+#include "cover/learn/stocking.hpp"
 #include "cover/samples.hpp"
 #include "cover/visitor.hpp"
 #include "wire/error.hpp"
@@ -14,10 +16,19 @@ using namespace refract;
 constexpr size_t kSizeField = 17;
 constexpr size_t kHeader = kSizeField + 4;
 
+Bytes counted_starter() {
+  cover::Profile profile = cover::Gallery().learn();
+  cover::Inventory inventory;
+  for (const auto& [target, count] : recorded_targets(profile)) {
+    inventory.push_back(
+        {target, "", {cover::kHead, static_cast<uint32_t>(stoi(target.substr(1)))}});
+  }
+  stock_up(profile, inventory);
+  return starter_profile(profile);
+}
+
 // Random bytes never get past zlib's checksum, so the input is a list of edits to a sound body.
-Bytes edited_profile(Reader edits) {
-  static const Bytes sound = cover::starter_profile(cover::sample_profile(
-      {.protocol = cover::Protocol::kHttp2, .upload = 900, .download = 900, .pushes = 2}));
+Bytes edited(const Bytes& sound, Reader edits) {
   uLongf size = Reader(ByteView(sound).subspan(kSizeField)).u32();
   Bytes body(size);
   uncompress(body.data(), &size, &sound[kHeader], sound.size() - kHeader);
@@ -55,7 +66,11 @@ void play(ByteView stored) try {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  static const Bytes plain = cover::starter_profile(cover::sample_profile(
+      {.protocol = cover::Protocol::kHttp2, .upload = 900, .download = 900, .pushes = 2}));
+  static const Bytes counted = counted_starter();
   play({data, size});
-  play(edited_profile(Reader({data, size})));
+  play(edited(plain, Reader({data, size})));
+  play(edited(counted, Reader({data, size})));
   return 0;
 }

@@ -19,6 +19,7 @@ PROGRAMS = ("refract-client", "refract-relay", "refract-tap", "refractctl", "lab
 class Arm(NamedTuple):
     checkout: Path
     out: Path
+    flags: tuple[str, ...] = ()
 
 
 def check_built(checkout: Path) -> None:
@@ -30,7 +31,7 @@ def check_built(checkout: Path) -> None:
 
 
 def side_by_side(arms: list[Arm], command: list[str]) -> list[bool]:
-    """Whether the command passed in each. It is also given the arm's folder as --out."""
+    """Whether the command passed in each. It is also given the arm's flags, and its --out."""
     for arm in arms:
         check_built(arm.checkout)
     cores = sorted(os.sched_getaffinity(0))
@@ -39,7 +40,8 @@ def side_by_side(arms: list[Arm], command: list[str]) -> list[bool]:
     def run(index: int) -> subprocess.CompletedProcess[str]:
         own = ",".join(map(str, cores[index * each:][:each]))
         return subprocess.run(
-            ["taskset", "--cpu-list", own, *command, f"--out={arms[index].out.absolute()}"],
+            ["taskset", "--cpu-list", own, *command, *arms[index].flags,
+             f"--out={arms[index].out.absolute()}"],
             env={**os.environ, "REFRACT_PRODUCT": str(arms[index].checkout.absolute()),
                  "LAB": f"{lab_name()}{index}"},
             cwd=ROOT, stdout=subprocess.PIPE, text=True)

@@ -17,16 +17,17 @@ from lab.classifier import scripts
 from lab.plan import Options
 from lab.runtime import BIN, Lab, in_parallel, lab_name, run
 
-_CLIENTS = 16
+_CLIENTS = {"libcurl": 16, "chromium": 6}
 
 
 @contextmanager
-def _capturing(stems: dict[str, Path], seed: int) -> Iterator[Lab]:
+def _capturing(stems: dict[str, Path], seed: int, persona: str) -> Iterator[Lab]:
     """Captures at each decoy. Clients log their secrets in the lab's folder, as *.keys."""
     name = f"{lab_name()}-corpus"
     with lifecycle.cleaned_up(name):
-        lab = lifecycle.start_network(
-            name, Options(clients=_CLIENTS, seed=seed, decoys=tuple(stems), product=False))
+        lab = lifecycle.start_network(name, Options(
+            clients=_CLIENTS[persona], seed=seed, decoys=tuple(stems), persona=persona,
+            product=False))
         recorders = [Recorder(lab, decoy, stem.with_suffix(".pcap"), only="tcp port 443",
                               buffer_mb=256, gentle=True) for decoy, stem in stems.items()]
         yield lab
@@ -40,17 +41,19 @@ def _capturing(stems: dict[str, Path], seed: int) -> Iterator[Lab]:
             f"{decoy}.example"]))
 
 
-def record(folder: Path, decoys: list[str], visits: int, rate: float, seed: int) -> None:
+def record(folder: Path, decoys: list[str], visits: int, rate: float, seed: int,
+           persona: str) -> None:
     """About `visits` to each decoy, at `rate` a second to each."""
     # The learner misreads a client from afar, so each has a capture of its own too.
     near = folder / f"clients-{'-'.join(decoys)}"
     near.mkdir(parents=True, exist_ok=True)
-    with _capturing({decoy: folder / decoy for decoy in decoys}, seed) as lab:
+    with _capturing({decoy: folder / decoy for decoy in decoys}, seed, persona) as lab:
+        each = len(decoys) / len(lab.plan.clients)
         recorders = in_parallel(lambda host: Recorder(
             lab, host, near / f"{host.name}.pcap", gentle=True), lab.plan.clients)
         in_parallel(lambda host: traffic.record_visits(
-            lab, host.name, decoys, math.ceil(visits * len(decoys) / _CLIENTS), seed,
-            lab.dir / f"{host.name}.keys", rate * len(decoys) / _CLIENTS), lab.plan.clients)
+            lab, host.name, decoys, math.ceil(visits * each), seed,
+            lab.dir / f"{host.name}.keys", rate * each), lab.plan.clients)
         in_parallel(Recorder.stop, recorders)
 
 

@@ -6,6 +6,7 @@
 #include "cover/dealer.hpp"
 #include "cover/hand.hpp"
 #include "cover/learn/learner.hpp"
+#include "cover/learn/stocking.hpp"
 #include "cover/reception.hpp"
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
@@ -20,6 +21,7 @@ struct Options {
   std::string file;
   std::string key_log;
   std::string host;
+  std::string counted;
   std::vector<std::string> batches;
   std::vector<std::string> captures;
   std::vector<size_t> sizes;
@@ -115,10 +117,28 @@ RecordSizes play(const Profile& profile, Seed seed, crypto::Random& random) {
   return sizes;
 }
 
+// With the counts of another, as a batch gets those of its site's listed profile.
+Profile read_profile(const std::string& file, const Options& options) {
+  Profile profile = Profile::parse(as_bytes(io::read_file(file)));
+  if (!options.counted.empty()) {
+    stock_up(profile, inventory_of(Profile::parse(as_bytes(io::read_file(options.counted)))));
+  }
+  return profile;
+}
+
+// The lab's sites have no secret paths.
+void vouch(const Options& options) {
+  Profile profile = read_profile(options.file, options);
+  profile.vetting.probed = true;
+  io::write_file(options.file, as_text(profile.store()));
+}
+
 void remix(const Options& options) {
-  Profile profile = Profile::parse(as_bytes(io::read_file(options.file)));
+  Profile profile = read_profile(options.file, options);
   if (options.starter) {
-    profile = Profile::parse(starter_profile(profile));
+    const Bytes starter = starter_profile(profile);
+    fmt::print(stderr, "the starter has {} bytes\n", starter.size());
+    profile = Profile::parse(starter);
   }
   print_draws(options, [&](crypto::Random& random) {
     return play(profile, Seed::fresh(profile, true, random), random);
@@ -131,7 +151,7 @@ void shares(const Options& options) {
   Dealer::Account account{.flows = SIZE_MAX};
   for (const std::string& file : options.batches) {
     const auto batch = std::make_shared<Dealer::Batch>(
-        Profile::parse(as_bytes(io::read_file(file))),
+        read_profile(file, options),
         options.played ? std::nullopt : std::optional(Dealer::Place()));
     for (const Share& share : batch->shares()) {
       dealer.add({ShareKind::kPlayed, {batch, &share}});
@@ -181,6 +201,10 @@ int main(int argc, char** argv) {
   command->add_option("--captures", options.captures)->required();
   command->add_option("--sizes", options.sizes)->required()->check(CLI::PositiveNumber);
 
+  command = add("vouch", "Marks a profile as probed", cover::vouch);
+  command->add_option("file", options.file)->required();
+  command->add_option("--counted", options.counted, "And gives it the counts of this one");
+
   CLI::App* remix = add("remix", "Visits drawn from a profile", cover::remix);
   CLI::App* shares = add("shares", "Visits from the shares of a pool's batches", cover::shares);
   remix->add_option("file", options.file)->required();
@@ -190,6 +214,7 @@ int main(int argc, char** argv) {
   for (CLI::App* drawing : {remix, shares}) {
     drawing->add_option("count", options.count)->required()->check(CLI::PositiveNumber);
     drawing->add_option("seed", options.seed);
+    drawing->add_option("--counted", options.counted, "Take the counts of this profile");
   }
   return io::run_program(app, argc, argv);
 }

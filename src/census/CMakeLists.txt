@@ -1,3 +1,3 @@
 if(REFRACT_STATION)
-  refract_library(census refract_wire absl::flat_hash_map nlohmann_json::nlohmann_json)
+  refract_library(census refract_tcp absl::flat_hash_map absl::strings nlohmann_json::nlohmann_json)
 endif()

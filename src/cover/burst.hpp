@@ -12,6 +12,8 @@ namespace refract::cover {
 struct Answer {
   uint16_t head = 0;
   uint32_t body = 0;
+  // The portions of a body that the server makes as it goes, as gzip does. Empty for a plain file.
+  std::vector<uint32_t> portions;
 
   bool operator==(const Answer&) const = default;
 };
@@ -20,6 +22,8 @@ struct Answer {
 struct Framing {
   uint32_t portion = 0;
   uint32_t frame = 0;
+
+  [[nodiscard]] bool is_sound() const { return portion >= 4096 && frame >= 4096; }
 
   bool operator==(const Framing&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "cover/reception.hpp"
 #include "cover/redraw.hpp"
 #include "cover/remix.hpp"
+#include "cover/restock.hpp"
 
 namespace refract::cover {
 namespace {
@@ -64,7 +65,7 @@ class Composer {
 
   Visit compose() && {
     const auto [outline, opening] = pick_sources();
-    add(opening.scenes.client.front(), {}, std::nullopt);
+    add_opening(opening);
     const Anchor opened = end();
 
     const Recording* last = add_calls(outline, opening);
@@ -72,7 +73,6 @@ class Composer {
     add_dates();
     sort_by_time();
     visit_.preamble = std::min(opening.preamble, opened.server);
-    visit_.head = opening.head;
     visit_.has_window_updates = profile_.window_updates && !socket_;
     visit_.socket = socket_;
     visit_.ending = end();
@@ -96,7 +96,7 @@ class Composer {
         called_after_stream(outline)) {
       return false;
     }
-    add(opening.scenes.client.front(), {}, std::nullopt);
+    add_opening(opening);
     const Anchor opened = end();
     add_calls(outline, opening);
     const Duration last_call = time_of(Side::kServer, end().server);
@@ -208,6 +208,18 @@ class Composer {
     return call;
   }
 
+  void add_opening(const Recording& opening) {
+    const Scene& scene = opening.scenes.client.front();
+    visit_.head = opening.head;
+    if (scene.turns.empty()) {
+      add(scene, {}, std::nullopt);
+      return;
+    }
+    const Restocked made = restock(profile_, scene, opening.preamble, random_);
+    visit_.head = opening.head == 0 ? 0 : made.first_head.value_or(opening.head);
+    add(made.scene, {}, std::nullopt);
+  }
+
   // Returns the recording that the last call came from, if it was that one's last too.
   const Recording* add_calls(const Recording& outline, const Recording& opening) {
     const Recording* ended = nullptr;
@@ -289,6 +301,10 @@ class Composer {
 
   // Beats with no cause in the scene wait for `anchor`. None comes before the steps in `behind`.
   void add(const Scene& scene, Anchor anchor, std::optional<Pause> pause, Anchor behind = {}) {
+    if (!scene.turns.empty()) {
+      add(restock(profile_, scene, 0, random_).scene, anchor, pause, behind);
+      return;
+    }
     if (!scene.burst.fetches.empty() && redraws()) {
       add(redraw_burst(profile_, scene, random_), anchor, pause, behind);
       return;

@@ -31,14 +31,27 @@ class Renumbering {
   std::vector<uint32_t> origins_;
 };
 
+Stock drawn_part_of(const Stock& whole, Renumbering<std::string>& text) {
+  Stock part{whole.framing};
+  for (const Shelf& shelf : whole.shelves) {
+    std::vector<Object>& objects = part.shelves.emplace_back().objects;
+    std::ranges::copy_if(shelf.objects, std::back_inserter(objects), &Object::weight);
+    for (Object& object : objects) {
+      object.text = text(object.text);
+      object.count = 0;
+    }
+  }
+  return part;
+}
+
 void coarsen(Quantiles& quantiles) {
   quantiles = Quantiles::of(std::move(quantiles.points), kCoarseQuantiles);
 }
 
 }  // namespace
 
-Profile excerpt(const Profile& profile, std::span<const Recording* const> recordings,
-                Detail detail) {
+Profile excerpt(const Profile& profile, std::span<const Recording* const> recordings, Detail detail,
+                Counts counts) {
   Profile made{.version = profile.version,
                .deals = profile.deals,
                .host = profile.host,
@@ -55,7 +68,11 @@ Profile excerpt(const Profile& profile, std::span<const Recording* const> record
                .dates = profile.dates};
   Renumbering gap(profile.gaps, made.gaps);
   Renumbering text(profile.texts, made.texts);
+  if (counts == Counts::kKept) {
+    made.stock = drawn_part_of(profile.stock, text);
+  }
   const auto renumber = [&](Scene& scene) {
+    scene.turns.resize(counts == Counts::kKept ? scene.turns.size() : 0);
     for (Beat& beat : scene.beats) {
       beat.gap = gap(beat.gap);
     }

@@ -1,6 +1,7 @@
 #include <map>
 #include <set>
 
+#include "cover/deflater.hpp"
 #include "cover/http2.hpp"
 #include "cover/request_writer.hpp"
 
@@ -27,34 +28,6 @@ Bytes string_length(size_t size) {
 size_t cookie_field_size(size_t characters) {
   return kCookieLiteral.size() + string_length(characters).size() + characters;
 }
-
-class Deflater {
- public:
-  explicit Deflater(size_t table_size) {
-    nghttp2_hd_deflater* deflater = nullptr;
-    if (nghttp2_hd_deflate_new(&deflater, table_size) != 0) {
-      throw std::bad_alloc();
-    }
-    deflater_.reset(deflater);
-  }
-
-  Bytes encode(const RequestWriter::Field& field) {
-    Bytes name = to_bytes(as_bytes(field.first));
-    Bytes value = to_bytes(as_bytes(field.second));
-    const nghttp2_nv pair{name.data(), value.data(), name.size(), value.size()};
-    Bytes coded(nghttp2_hd_deflate_bound(deflater_.get(), &pair, 1));
-    const ssize_t size =
-        nghttp2_hd_deflate_hd(deflater_.get(), coded.data(), coded.size(), &pair, 1);
-    coded.resize(std::max<ssize_t>(size, 0));
-    return coded;
-  }
-
-  void limit_table(size_t size) { nghttp2_hd_deflate_change_table_size(deflater_.get(), size); }
-
- private:
-  std::unique_ptr<nghttp2_hd_deflater, decltype(&nghttp2_hd_deflate_del)> deflater_{
-      nullptr, nghttp2_hd_deflate_del};
-};
 
 class Http2Writer final : public RequestWriter {
  public:

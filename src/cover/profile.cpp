@@ -74,8 +74,15 @@ bool Scene::can_have(const Burst& wanted) const {
     }
     next = fetch.part + 1;
   }
-  // Neither its requests nor what the server said before them may wait for anything later.
-  const PerSide<size_t> kept{parts[wanted.fetches.back().part].step + 1, said - wanted.records};
+  return can_replace(wanted.fetches.back().part, said - wanted.records, wanted.records);
+}
+
+bool Scene::can_replace(uint32_t last_part, size_t before, size_t records) const {
+  if (records == 0 || before + records > count_beats(beats, Side::kServer)) {
+    return false;
+  }
+  // Neither the requests nor what the server said before them may wait for anything later.
+  const PerSide<size_t> kept{parts[last_part].step + 1, before};
   PerSide<size_t> counts;
   return std::ranges::all_of(beats, [&](const Beat& beat) {
     return counts[beat.side]++ >= kept[beat.side] || beat.after_peer <= kept[other(beat.side)];
@@ -116,7 +123,7 @@ Bytes starter_profile(const Profile& profile) {
       first.push_back(&recording);
     }
   }
-  return excerpt(profile, first, Detail::kCoarse).store();
+  return excerpt(profile, first, Detail::kCoarse, Counts::kKept).store();
 }
 
 }  // namespace refract::cover

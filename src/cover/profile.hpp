@@ -5,6 +5,7 @@
 
 #include "cover/burst.hpp"
 #include "cover/limits.hpp"
+#include "cover/stock.hpp"
 #include "cover/vetting.hpp"
 #include "cover/visit.hpp"
 #include "tcp/habits.hpp"
@@ -100,9 +101,14 @@ struct Scene {
   // Those that a draw may move or replace.
   std::vector<Exchange> exchanges;
   Burst burst;
+  // In order. Only the client's scenes have any, and a draw then ignores the two fields above.
+  std::vector<Turn> turns;
 
   // Whether a draw could give it other objects. The scene itself must be sound.
   [[nodiscard]] bool can_have(const Burst& wanted) const;
+  // Whether other records could answer the requests up to that part, in place of so many of the
+  // server's beats after its first `before`.
+  [[nodiscard]] bool can_replace(uint32_t last_part, size_t before, size_t records) const;
 
   bool operator==(const Scene&) const = default;
 };
@@ -229,6 +235,8 @@ struct Profile {
   std::vector<Recording> recordings;
   // Without it, no burst is stored.
   Framing framing;
+  // Empty unless the site was counted.
+  Stock stock;
 
   // Set by parse(): names the stored bytes.
   uint32_t id = 0;

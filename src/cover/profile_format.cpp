@@ -3,6 +3,7 @@
 #include <zlib.h>
 
 #include "cover/profile.hpp"
+#include "cover/restock.hpp"
 #include "crypto/key.hpp"
 #include "wire/error.hpp"
 
@@ -18,6 +19,43 @@ size_t most_memory(size_t stored) { return std::min(8 * kMaxBody, (128 << 10) + 
 void require(bool holds, std::string_view otherwise) {
   if (!holds) {
     throw Error("the profile is damaged: {}", otherwise);
+  }
+}
+
+template <typename Codec, typename P>
+void walk_stock(Codec& codec, P& profile) {
+  if (codec.version >= 7) {
+    codec(profile.stock.shelves);
+  }
+  if (profile.stock.shelves.empty()) {
+    return;
+  }
+  codec(profile.stock.framing.portion, profile.stock.framing.frame);
+  for (auto& recording : profile.recordings) {
+    for (auto& scene : recording.scenes.client) {
+      codec(scene.turns);
+    }
+  }
+}
+
+template <typename T>
+concept OfStock = std::is_same_v<T, Object> || std::is_same_v<T, Shelf> ||
+                  std::is_same_v<T, Turn::Slot> || std::is_same_v<T, Turn>;
+
+template <typename Codec, typename T>
+  requires OfStock<std::remove_const_t<T>>
+void walk(Codec& codec, T& value) {
+  using Type = std::remove_const_t<T>;
+  if constexpr (std::is_same_v<Type, Object>) {
+    codec(value.text, value.target, value.answer.head, value.answer.body, value.answer.portions,
+          value.count, value.weight);
+  } else if constexpr (std::is_same_v<Type, Shelf>) {
+    codec(value.objects);
+  } else if constexpr (std::is_same_v<Type, Turn::Slot>) {
+    codec(value.part, value.shelf, value.target);
+  } else if constexpr (std::is_same_v<Type, Turn>) {
+    codec(value.slots, value.before, value.records, value.date, value.congestion.room,
+          value.congestion.refill, value.congestion.refills_per_batch);
   }
 }
 
@@ -106,6 +144,7 @@ void walk(Codec& codec, T& value) {
       codec(gaps);
     }
     codec(value.paces, value.dates, value.receptions);
+    walk_stock(codec, value);
     if (codec.version >= Profile::kLimitsVersion) {
       codec(value.limits, value.yardstick_ns);
     }
@@ -465,12 +504,9 @@ void take_notes(Profile& profile, size_t room) {
   require(!habits || profile.habits.read_supplement(as_bytes(*habits)),
           "this program cannot play its TCP habits");
   if (const auto bursts = take(kBursts)) {
-    constexpr uint32_t kSmallestFrame = 4096;
     Loader loader{profile.version, Reader(as_bytes(*bursts)), room};
     walk_bursts(loader, profile);
-    require(loader.in.done() &&
-                std::min(profile.framing.frame, profile.framing.portion) >= kSmallestFrame,
-            "its bursts do not add up");
+    require(loader.in.done() && profile.framing.is_sound(), "its bursts do not add up");
   }
   if (const auto pauses = take(kPauses)) {
     Loader loader{profile.version, Reader(as_bytes(*pauses)), room};
@@ -535,6 +571,7 @@ Profile Profile::parse(ByteView stored) {
   take_notes(profile, loader.room);
   fill_pools(profile);
   check(profile);
+  require(index_stock(profile), "its counted objects do not add up");
   note_hung_visitors(profile);
 
   // Of the unpacked bytes, because two builds of zlib may pack them differently.

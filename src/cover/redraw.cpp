@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "cover/http2.hpp"
-#include "cover/server_writer.hpp"
 
 namespace refract::cover {
 namespace {
@@ -57,27 +56,10 @@ std::vector<Fetch> choose(const Profile& profile, const Burst& burst, std::vecto
   return fetches;
 }
 
-Congestion nudged(Congestion congestion, crypto::Random& random) {
-  for (uint32_t* bytes : {&congestion.room, &congestion.refill}) {
-    *bytes = std::min<uint64_t>(uint64_t{*bytes} * (90 + random.below(21)) / 100, UINT32_MAX);
-  }
-  return congestion;
-}
-
 // A server takes longer over a larger record, and over one for which it opens or closes a file.
 auto sort_of(const Beat& beat) {
   return std::make_tuple(Side{beat.side}, std::bit_width(beat.size / 2048U),
                          std::min<int>(beat.milestones, 2));
-}
-
-// The first from `start` on, going round.
-const Beat* find_like(const Beat& wanted, std::span<const Beat> beats, size_t start) {
-  for (size_t i = 0; i < beats.size(); ++i) {
-    if (const Beat& beat = beats[(start + i) % beats.size()]; sort_of(beat) == sort_of(wanted)) {
-      return &beat;
-    }
-  }
-  return nullptr;
 }
 
 // The recorded beat whose gap a new one takes. From the same place of the same burst if it can,
@@ -95,22 +77,33 @@ const Beat& pattern_for(const Beat& beat, std::span<const Beat> recorded, size_t
 
 }  // namespace
 
-Scene redraw_burst(const Profile& profile, const Scene& scene, crypto::Random& random) {
-  const Burst& burst = scene.burst;
-  Scene made{.parts = scene.parts};
-  const std::vector<Fetch> fetches = choose(profile, burst, made.parts, random);
-  const std::vector<Written> records =
-      write_answers(fetches, profile.framing, nudged(burst.congestion, random));
+Congestion nudged(Congestion congestion, crypto::Random& random) {
+  for (uint32_t* bytes : {&congestion.room, &congestion.refill}) {
+    *bytes = std::min<uint64_t>(uint64_t{*bytes} * (90 + random.below(21)) / 100, UINT32_MAX);
+  }
+  return congestion;
+}
 
-  const PerSide<size_t> kept{scene.parts[fetches.back().part].step + 1,
-                             count_beats(scene.beats, Side::kServer) - burst.records};
+const Beat* find_like(const Beat& wanted, std::span<const Beat> beats, size_t start) {
+  for (size_t i = 0; i < beats.size(); ++i) {
+    if (const Beat& beat = beats[(start + i) % beats.size()]; sort_of(beat) == sort_of(wanted)) {
+      return &beat;
+    }
+  }
+  return nullptr;
+}
+
+Scene replace_answers(const Scene& scene, std::vector<Part> parts, const Replacement& with,
+                      const std::function<Beat(const Beat&, size_t)>& pattern) {
+  Scene made{.parts = std::move(parts)};
+  const PerSide<size_t> kept{scene.parts[with.fetches.back().part].step + 1, with.before};
   PerSide<size_t> counts;
-  PerSide<std::vector<Beat>> later;
-  made.beats.reserve(scene.beats.size() + records.size());
-  auto fetch = fetches.begin();
+  std::vector<Beat> later;
+  made.beats.reserve(scene.beats.size() + with.written.size());
+  auto fetch = with.fetches.begin();
   for (Beat beat : scene.beats) {
     const size_t step = counts[beat.side]++;
-    for (; beat.side == Side::kClient && fetch != fetches.end() &&
+    for (; beat.side == Side::kClient && fetch != with.fetches.end() &&
            made.parts[fetch->part].step == step;
          ++fetch) {
       beat.size =
@@ -118,20 +111,22 @@ Scene redraw_burst(const Profile& profile, const Scene& scene, crypto::Random& r
                           kRecordFrame, kMaxRecordSize);
       beat.slack = 0;
     }
-    (step < kept[beat.side] ? made.beats : later[beat.side]).push_back(beat);
+    if (step < kept[beat.side]) {
+      made.beats.push_back(beat);
+    } else if (beat.side == Side::kClient || step >= with.before + with.records) {
+      later.push_back(beat);
+    }
   }
 
   uint16_t asked = 0;
-  for (size_t i = 0; i < records.size(); ++i) {
+  for (size_t i = 0; i < with.written.size(); ++i) {
+    const Written& record = with.written[i];
     Beat beat{.side = Side::kServer,
-              .milestones = static_cast<uint8_t>(std::min<int>(records[i].milestones, UINT8_MAX)),
-              .size = static_cast<uint16_t>(kRecordFrame + records[i].content)};
-    beat.after_peer = made.parts[fetches[records[i].fetch].part].step + 1;
-    beat.after_own = kept.server + i;
-    const Beat& like =
-        i == 0 ? later.server.front()
-               : pattern_for(beat, later.server, (i - 1) * later.server.size() / records.size(),
-                             profile, random);
+              .milestones = static_cast<uint8_t>(std::min<int>(record.milestones, UINT8_MAX)),
+              .size = static_cast<uint16_t>(kRecordFrame + record.content)};
+    beat.after_peer = made.parts[with.fetches[record.fetch].part].step + 1;
+    beat.after_own = with.before + i;
+    const Beat like = pattern(beat, i);
     beat.gap = like.gap;
     beat.band = like.band;
     // A joined step waits for no request.
@@ -140,14 +135,36 @@ Scene redraw_burst(const Profile& profile, const Scene& scene, crypto::Random& r
     made.beats.push_back(beat);
   }
 
-  for (Beat beat : later.client) {
-    if (beat.after_peer > kept.server) {
-      beat.after_peer =
-          kept.server + ((beat.after_peer - kept.server) * records.size() - 1) / burst.records + 1;
+  for (Beat beat : later) {
+    uint16_t& said = beat.side == Side::kClient ? beat.after_peer : beat.after_own;
+    if (said > with.before + with.records) {
+      said += with.written.size() - with.records;
+    } else if (said > with.before) {
+      said = with.before + ((said - with.before) * with.written.size() - 1) / with.records + 1;
     }
     made.beats.push_back(beat);
   }
   return made;
+}
+
+Scene redraw_burst(const Profile& profile, const Scene& scene, crypto::Random& random) {
+  const Burst& burst = scene.burst;
+  std::vector<Part> parts = scene.parts;
+  const std::vector<Fetch> fetches = choose(profile, burst, parts, random);
+  const std::vector<Written> records =
+      write_answers(fetches, profile.framing, nudged(burst.congestion, random));
+  std::vector<Beat> said;
+  std::ranges::copy_if(scene.beats, std::back_inserter(said),
+                       [](const Beat& beat) { return beat.side == Side::kServer; });
+  const auto recorded = std::span(said).last(burst.records);
+  const uint32_t before = said.size() - burst.records;
+  return replace_answers(scene, std::move(parts), {fetches, records, before, burst.records},
+                         [&](const Beat& beat, size_t i) {
+                           return i == 0 ? recorded.front()
+                                         : pattern_for(beat, recorded,
+                                                       (i - 1) * recorded.size() / records.size(),
+                                                       profile, random);
+                         });
 }
 
 std::optional<uint16_t> redraw_upload(const Scene& scene, uint32_t step, crypto::Random& random) {

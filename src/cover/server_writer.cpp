@@ -54,6 +54,7 @@ class Server {
     uint32_t unread = 0;
     uint32_t unsent = 0;
     size_t queued = 0;
+    size_t portions_read = 0;
     // It takes a second buffer only once the first has had to wait, and then keeps it.
     size_t buffers = 1;
   };
@@ -62,10 +63,12 @@ class Server {
 
   void serve(uint32_t number) {
     Stream& stream = streams_[number];
+    const std::vector<uint32_t>& portions = fetches_[number].answer.portions;
     do {
       stream.buffers = std::clamp(stream.queued + 1, stream.buffers, kBuffers);
       for (; stream.queued < stream.buffers && stream.unread > 0; ++stream.queued) {
-        uint32_t left = std::min(stream.unread, framing_.portion);
+        uint32_t left = portions.empty() ? std::min(stream.unread, framing_.portion)
+                                         : portions[stream.portions_read++];
         for (stream.unread -= left; left > 0;) {
           const uint32_t size = std::min(left, framing_.frame);
           left -= size;

@@ -52,7 +52,7 @@ std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, boo
   shares.reserve(piles.size());
   size_t next_reception = 0;
   for (const Pile& pile : piles) {
-    Profile part = excerpt(whole, pile, Detail::kFull);
+    Profile part = excerpt(whole, pile, Detail::kFull, Counts::kKept);
     if (deals) {
       part.version = std::max(part.version, Profile::kDealingVersion);
       part.deals = true;

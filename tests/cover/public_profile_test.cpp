@@ -6,6 +6,7 @@
 
 #include "cover/draw.hpp"
 #include "cover/learn/public_targets.hpp"
+#include "cover/learn/stocking.hpp"
 #include "cover/staged_capture.hpp"
 #include "known_bug.hpp"
 #include "wire/error.hpp"
@@ -58,6 +59,17 @@ class ArticlesTest : public testing::Test {
     return lengths;
   }
 
+  // As by a log in which all are equally popular.
+  void count() {
+    Inventory inventory;
+    for (uint32_t size = kShortest; size < kShortest + kArticles; ++size) {
+      const auto head = static_cast<uint16_t>(answer(size).size() - size);
+      inventory.push_back(
+          {fmt::format("/{:04}.html", size - kShortest), "text/html", {head, size}});
+    }
+    stock_up(profile_, inventory);
+  }
+
   Profile profile_;
 
  private:
@@ -88,6 +100,17 @@ TEST_F(ArticlesTest, ADrawnVisitIsFoundInTheProfileHardlyMoreOftenThanARealOne) 
   const auto by_chance = found(real_visits());
   ASSERT_LT(by_chance, kVisits / 5);
   KNOWN_BUG(9, { EXPECT_LE(found(drawn_visits(profile_)), by_chance + kVisits / 5); });
+}
+
+TEST_F(ArticlesTest, WithCountsAStartersVisitsAreAsVariedAsRealOnesAndNotItsRecordings) {
+  count();
+  const Profile starter = Profile::parse(starter_profile(profile_));
+  const std::vector<size_t> drawn = drawn_visits(starter);
+  std::set lengths(drawn.begin(), drawn.end());
+  for (const Recording& recording : profile_.recordings) {
+    lengths.erase(recording.scenes.client.front().beats.back().size);
+  }
+  EXPECT_GE(lengths.size(), kVisits * 4 / 5);
 }
 
 constexpr std::string_view kSecret = "9f86d081884c7d659a2feaa0c55ad015";

@@ -61,6 +61,26 @@ TEST(Verifier, ACensusSeesALinkAndItsMirrorAndChangesNoFrame) {
   EXPECT_EQ(in_line.size(), 2U);
 }
 
+TEST(Verifier, ATallySeesWhatListedDecoysSendAndNothingElse) {
+  const std::unique_ptr<DataPath> path = started_path();
+  const Connection listed;
+  const Connection other = Connection::ipv6();
+  path->tables().shared->decoys.add(listed.id.key.decoy);
+  census::Tallier tallier;
+  io::CensusFeed feed(tallier, "/sys/fs/bpf");
+  const auto send = [&](const Connection& connection, const Bytes& packet, Interface from) {
+    path->send(from, connection.frame(Side::kDecoy, packet));
+    EXPECT_TRUE(feed.read());
+    return tallier.open();
+  };
+  EXPECT_EQ(send(other, other.syn_ack(), Interface::kDecoy), 0U);
+  EXPECT_EQ(send(listed, listed.syn_ack(), Interface::kClient), 0U);
+  EXPECT_EQ(send(listed, listed.syn_ack(), Interface::kDecoy), 1U);
+  EXPECT_EQ(
+      send(listed, listed.packet(Side::kDecoy, tcp::kAck | tcp::kFin, 0, 0), Interface::kDecoy),
+      0U);
+}
+
 TEST(CensusFeed, TheDataPathCopiesOnlyWhileSomebodyReads) {
   const std::unique_ptr<DataPath> path = started_path();
   const bool& copies = path->tables().shared->takes_census;

@@ -47,8 +47,23 @@ void count_for(std::chrono::seconds length, io::CensusFeed& feed) {
     }
   }
   if (!kept_up) {
-    spdlog::warn("handshakes came too fast to count them all, so some will seem one-way");
+    spdlog::warn(
+        "frames came too fast to count them all, so some connections are missing or "
+        "will seem one-way");
   }
+}
+
+void print_tally(const CensusOptions& options, const io::Path& pin_folder) {
+  census::Tallier tallier;
+  {
+    io::CensusFeed feed(tallier, pin_folder);
+    io::drop_privileges({CAP_BPF});
+    count_for(std::chrono::seconds(options.seconds), feed);
+  }
+  const census::Tally tally = tallier.tally();
+  fmt::print("{}\n", tally.to_text());
+  spdlog::info("{} address(es) of decoys had the {} connections that a report needs",
+               tally.servers.size(), census::Tallier::kLeastReported);
 }
 
 }  // namespace
@@ -69,10 +84,19 @@ CLI::Option* add_census_options(CLI::App& app, CensusOptions& options) {
       ->type_name("INTERFACE")
       ->delimiter(',')
       ->needs(census, clients);
+  app.add_flag("--records", options.records,
+               "Count the sizes of the listed decoys' TLS records instead, for `refractctl decoy "
+               "count`")
+      ->needs(census)
+      ->excludes(clients);
   return census;
 }
 
 void print_census(const CensusOptions& options, const io::Path& pin_folder) {
+  if (options.records) {
+    print_tally(options, pin_folder);
+    return;
+  }
   census::Counter counter(prefixes_of(options.clients), std::chrono::system_clock::now());
   {
     io::CensusFeed feed = options.mirrors.empty() ? io::CensusFeed(counter, pin_folder)

@@ -10,6 +10,10 @@ struct CensusOptions {
   unsigned seconds = 0;
   std::vector<std::string> mirrors;
   std::vector<std::string> clients;
+  // Counts from these end most repetition on sites of files. Off, since it reads the sizes of other
+  // people's traffic, and copies all that decoys send. Turn it on where the carrier allows that and
+  // a busy site gives no log. See journal/decisions/counts.md.
+  bool records = false;
 };
 
 // Returns --census.

@@ -22,6 +22,7 @@ void add_decoy_check(CLI::App& app);
 void add_decoy_survey(CLI::App& app);
 void add_decoy_record(CLI::App& app);
 void add_decoy_cost(CLI::App& app);
+void add_count(CLI::App& app);
 void add_persona(CLI::App& app);
 void add_profile(CLI::App& app);
 void add_profile_probe(CLI::App& app);

@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   ctl::add_persona(app);
   ctl::add_profile(app);
   ctl::add_profile_probe(app);
+  ctl::add_count(app);
   ctl::add_bundle(app);
   ctl::add_status(app);
   return io::run_program(app, argc, argv);

@@ -1,6 +1,7 @@
 #include "apps/refractctl/pools.hpp"
 
 #include "apps/refractctl/publish.hpp"
+#include "cover/learn/stocking.hpp"
 #include "cover/pool_index.hpp"
 #include "io/survey/profile_size.hpp"
 #include "io/system/clock.hpp"
@@ -91,6 +92,9 @@ void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch
   }
   batch.habits = listed.habits;
   batch.limits = listed.limits;
+  if (!listed.stock.shelves.empty()) {
+    cover::stock_up(batch, cover::inventory_of(listed));
+  }
   const Bytes stored = io::store_surveyed(batch);
   PoolIndex index = index_of(files, change.files, decoy.name);
   for (const PoolIndex::Batch& held : index.batches()) {

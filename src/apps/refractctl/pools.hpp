@@ -14,8 +14,9 @@ std::vector<std::string> pool_files(const io::FleetFiles& files, const Contents&
 // Throws Error unless the site is in use.
 const config::Decoy& listed_decoy(const config::Fleet& fleet, std::string_view host);
 
-// The batch then waits. It takes its TCP habits and limits from the listed profile, which was
-// probed. Throws Error, and leaves the change as it was, if it does not suit or the pool is full.
+// The batch then waits. It takes its TCP habits, limits and counts from the listed profile, which
+// was probed. Throws Error, and leaves the change as it was, if it does not suit or the pool is
+// full.
 void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch);
 
 // Closes the batches that users must not get: those from before their site was `relearned`, and

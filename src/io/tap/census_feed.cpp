@@ -63,8 +63,8 @@ Descriptor listen_on(const std::string& interface, int filter) {
 
 }  // namespace
 
-CensusFeed::CensusFeed(census::Counter& counter)
-    : counter_(counter),
+CensusFeed::CensusFeed(Count count)
+    : count_(std::move(count)),
       ring_(checked(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "census", 0, 0, kRingBytes, nullptr),
                     "make a BPF ring buffer, which needs root")),
       reader_(ring_buffer__new(ring_.get(), take, this, nullptr), ring_buffer__free),
@@ -72,7 +72,17 @@ CensusFeed::CensusFeed(census::Counter& counter)
   checked(reader_ ? 0 : -1, "read a ring buffer");
 }
 
-CensusFeed::CensusFeed(census::Counter& counter, const Path& pin_folder) : CensusFeed(counter) {
+CensusFeed::CensusFeed(census::Counter& counter, const Path& pin_folder)
+    : CensusFeed(std::bind_front(&census::Counter::count, &counter)) {
+  attach(pin_folder, false);
+}
+
+CensusFeed::CensusFeed(census::Tallier& tallier, const Path& pin_folder)
+    : CensusFeed(std::bind_front(&census::Tallier::count, &tallier)) {
+  attach(pin_folder, true);
+}
+
+void CensusFeed::attach(const Path& pin_folder, bool reads_records) {
   if (!exists(pin_folder / "rings")) {
     throw Error("no tap forwards from {}: start it first, or name a --mirror", pin_folder.string());
   }
@@ -86,11 +96,12 @@ CensusFeed::CensusFeed(census::Counter& counter, const Path& pin_folder) : Censu
       bpf_map_update_elem(maps_.emplace(pin_folder).fd("rings"), &tap::kCensusRing, &ring, BPF_ANY),
       "install a ring buffer");
   ring_id_ = ring_of(pin_folder);
+  raw::poke(maps_->shared().census_reads_records, reads_records);
   read();
 }
 
 CensusFeed::CensusFeed(census::Counter& counter, std::span<const std::string> mirrors)
-    : CensusFeed(counter) {
+    : CensusFeed(std::bind_front(&census::Counter::count, &counter)) {
   const Descriptor scratch(
       checked(bpf_map_create(BPF_MAP_TYPE_PERCPU_ARRAY, "scratch", sizeof(uint32_t),
                              sizeof(CensusScratch), 1, nullptr),
@@ -122,8 +133,8 @@ bool CensusFeed::read() {
 int CensusFeed::take(void* self, void* data, size_t size) {
   auto& feed = *static_cast<CensusFeed*>(self);
   const auto& copy = *static_cast<const CensusCopy*>(data);
-  feed.counter_.count(ByteView(copy.start).first(std::min(copy.size, CensusCopy::kMost)), copy.size,
-                      feed.booted_ + Duration(copy.boot_nanoseconds));
+  feed.count_(ByteView(copy.start).first(std::min(copy.size, CensusCopy::kMost)), copy.size,
+              feed.booted_ + Duration(copy.boot_nanoseconds));
   feed.taken_ += size;
   return feed.taken_ < kRingBytes - kRingBytes / 16 ? 0 : -EAGAIN;
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
+
 #include "census/counter.hpp"
+#include "census/tallier.hpp"
 #include "io/tap/maps.hpp"
 
 struct ring_buffer;
@@ -12,6 +15,8 @@ class CensusFeed {
  public:
   // From the data path that is pinned in that folder, whether or not its daemon runs.
   CensusFeed(census::Counter& counter, const Path& pin_folder);
+  // The same for a tallier, which gets all that listed decoys send.
+  CensusFeed(census::Tallier& tallier, const Path& pin_folder);
   // From all the frames on these interfaces.
   CensusFeed(census::Counter& counter, std::span<const std::string> mirrors);
   CensusFeed(const CensusFeed&) = delete;
@@ -24,10 +29,13 @@ class CensusFeed {
   [[nodiscard]] bool is_cut_off() const;
 
  private:
-  explicit CensusFeed(census::Counter& counter);
+  using Count = std::function<void(ByteView, uint32_t, census::Counter::Time)>;
+
+  explicit CensusFeed(Count count);
+  void attach(const Path& pin_folder, bool reads_records);
   static int take(void* self, void* data, size_t size);
 
-  census::Counter& counter_;
+  Count count_;
   Descriptor ring_;
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> reader_;
   census::Counter::Time booted_;

@@ -207,6 +207,8 @@ struct Shared {
   bool has_remnants = false;
   // Handshakes with any server are copied to kCensusRing.
   bool takes_census = false;
+  // In their place, all that listed decoys send.
+  bool census_reads_records = false;
   // The client's port has no carrier (link_watch.hpp).
   Instant link_down_until;
 

@@ -10,8 +10,16 @@ namespace refract::tap {
 REFRACT_VERIFIED_ONCE uint32_t copy_if_counted(Context context, uint32_t side) {
   return with_host(context, [&](Host& host) {
     const io::CountedFrame<BPF_FUNC_xdp_load_bytes> frame{Context(host), host.size()};
-    const census::Step step = frame.step(host.scratch.head, host.scratch.layout);
-    if (step == census::Step::kNone || census::sender_of(step) != static_cast<Side>(side)) {
+    Layout& layout = host.scratch.layout;
+    // It stays so unless the frame is located.
+    layout.flow.key.decoy.port = 0;
+    const census::Step step = frame.step(host.scratch.head, layout);
+    const bool is_counted =
+        host.shared.census_reads_records
+            ? static_cast<Side>(side) == Side::kDecoy && layout.flow.key.decoy.port != 0 &&
+                  host.shared.decoys.contains(layout.flow.key.decoy)
+            : step != census::Step::kNone && census::sender_of(step) == static_cast<Side>(side);
+    if (!is_counted) {
       return true;
     }
     void* ring = look_up<void>(rings, kCensusRing);
