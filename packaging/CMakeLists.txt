@@ -28,7 +28,9 @@ install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions C
 
 if(REFRACT_STATION)
   install_documents(station)
+  install(PROGRAMS refract-bird-hook TYPE BIN COMPONENT station)
   install(FILES systemd/refract-tap@.service systemd/refract-relay@.service
+                systemd/refract-warden@.service systemd/refract-bird-hook@.service
                 systemd/refract-survey.service systemd/refract-survey.timer
           DESTINATION lib/systemd/system COMPONENT station)
   install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT station)
@@ -62,6 +64,8 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_RECOMMENDS "g++, libabsl-dev, libbrotli-dev
 libnghttp2-dev, libsodium-dev, libssl-dev, zlib1g-dev")
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The client's header, static library, Go package and example.")
 set(CPACK_DEBIAN_STATION_PACKAGE_NAME refract-station)
-set(CPACK_DEBIAN_STATION_PACKAGE_SUGGESTS "chromium, curl")
-set(CPACK_DEBIAN_STATION_DESCRIPTION "The tap, the relay and refractctl, for a carrier.")
+set(CPACK_DEBIAN_STATION_PACKAGE_SUGGESTS "bird2, chromium, curl, iproute2, python3 (>= 3.11)")
+set(CPACK_DEBIAN_STATION_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+set(CPACK_DEBIAN_STATION_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_STATION_DESCRIPTION "The tap, the relay, the warden and refractctl, for a carrier.")
 include(CPack)

@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect one scrape job, named refract, for all taps and relays.
+# Prometheus alert rules. They expect one scrape job, named refract, for all nodes.
 groups:
   - name: refract
     rules:
@@ -22,6 +22,15 @@ groups:
         for: 30s
         annotations:
           summary: "{{ $labels.instance }} does not hear {{ $labels.tap }} in time, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
+      - alert: RefractLinkHeldClosed
+        expr: max by (tap) (refract_warden_link{state=~"closed|returning"}) == 1
+        for: 5m
+        annotations:
+          summary: "A warden keeps the link of {{ $labels.tap }} closed, so the carrier has one link fewer. Mend that tap, or resume it."
+      - alert: RefractLinkTakenBack
+        expr: refract_warden_link{state="taken_back"} == 1
+        annotations:
+          summary: "The carrier has taken the link of {{ $labels.tap }} back, and decoys may be heard on it. Give that tap its backplane, or route traffic off it."
       - alert: RefractBackplaneTooNarrow
         expr: refract_relay_tap_narrow == 1
         for: 1m

@@ -30,7 +30,7 @@ bool has_gap_for(const State& state, const config::Fleet& fleet, const Node& nod
 }
 
 const char* kind_of(const config::Fleet& fleet, const Node& node) {
-  return fleet.is_relay(node) ? "relay" : "tap";
+  return name_of(fleet.role_of(node));
 }
 
 // A gap among a branch's ids is enough to keep a relay out. A tap that relays did not list would
@@ -53,7 +53,8 @@ std::set<std::string> note_unnoted_removals(const std::vector<Branch>& all, cons
           return node.id <= shared.last_id && remover.state.follows(shared.id) &&
                  lister.state.follows(shared.id);
         };
-        const bool is_sure = listed.is_relay(node) || std::ranges::any_of(trunk, gave_its_id);
+        const bool is_sure =
+            listed.role_of(node) != config::Role::kTap || std::ranges::any_of(trunk, gave_its_id);
         const bool is_in_use = std::ranges::count(in_use, subject_of(node), subject_of) > 0;
         if (is_sure || (!is_in_use && node.id <= lister.state.last_unnoted_id)) {
           chosen.state.refusals.say(No::kNode, subject_of(node), mark);

@@ -57,6 +57,7 @@ Tap read_tap(Section& section) {
   section.optional("observe_only", tap.observe_only);
   section.optional("pass_link_state", tap.pass_link_state);
   section.optional("source_filter", tap.source_filter);
+  section.optional("second_way", tap.second_way);
   // 0.5.0 wrote these two, which have no effect.
   bool not_in_series = false;
   std::string lease;
@@ -85,6 +86,17 @@ Relay read_relay(Section& section) {
     section.fail("nat64_prefixes", "must list IPv6 prefixes of 32, 40, 48, 56, 64 or 96 bits");
   }
   return relay;
+}
+
+Warden read_warden(Section& section) {
+  Warden warden;
+  read_node(section, warden, 9403);
+  section.required("taps", warden.taps);
+  if (warden.taps.size() < 2 || warden.taps.size() > kMaxWardensTaps) {
+    section.fail("taps", fmt::format("must list 2 to {} taps", kMaxWardensTaps));
+  }
+  std::ranges::transform(warden.taps, warden.taps.begin(), host_name);
+  return warden;
 }
 
 Decoy read_decoy(Section& section) {
@@ -151,6 +163,13 @@ class Taken {
     }
   }
 
+  void warden(const Section& section, const Warden& warden) {
+    node(section, warden, 1);
+    for (const std::string& tap : warden.taps) {
+      claim(section, "taps", tap, warden.name);
+    }
+  }
+
  private:
   void claim(const Section& section, std::string_view key, const std::string& value,
              const std::string& owner) {
@@ -174,6 +193,12 @@ const T& named(const std::vector<T>& nodes, std::string_view name, std::string_v
 
 }  // namespace
 
+const char* name_of(Role role) {
+  return std::array{"tap", "relay", "warden"}.at(static_cast<size_t>(role));
+}
+
+bool Warden::looks_after(const Node& tap) const { return std::ranges::count(taps, tap.name) > 0; }
+
 bool Tap::carries(const IpAddress& client) const {
   return clients.empty() || std::ranges::any_of(clients, [&](const Prefix& prefix) {
            return prefix.contains(client);
@@ -183,11 +208,21 @@ bool Tap::carries(const IpAddress& client) const {
 std::vector<Node> Fleet::nodes() const {
   std::vector<Node> all(taps.begin(), taps.end());
   all.insert(all.end(), relays.begin(), relays.end());
+  all.insert(all.end(), wardens.begin(), wardens.end());
   return all;
 }
 
-bool Fleet::is_relay(const Node& node) const {
-  return std::ranges::count(relays, node.name, &Relay::name) > 0;
+Role Fleet::role_of(const Node& node) const {
+  if (std::ranges::count(relays, node.name, &Node::name) > 0) {
+    return Role::kRelay;
+  }
+  return std::ranges::count(wardens, node.name, &Node::name) > 0 ? Role::kWarden : Role::kTap;
+}
+
+const Warden* Fleet::warden_of(const Node& tap) const {
+  const auto found =
+      std::ranges::find_if(wardens, [&](const Warden& each) { return each.looks_after(tap); });
+  return found == wardens.end() ? nullptr : &*found;
 }
 
 const Decoy* Fleet::find_decoy(std::string_view name) const {
@@ -202,6 +237,7 @@ const Decoy* Fleet::find_decoy(std::string_view name) const {
 Node Fleet::node(std::string_view name) const { return named(nodes(), name, "tap or relay"); }
 const Tap& Fleet::tap(std::string_view name) const { return named(taps, name, "tap"); }
 const Relay& Fleet::relay(std::string_view name) const { return named(relays, name, "relay"); }
+const Warden& Fleet::warden(std::string_view name) const { return named(wardens, name, "warden"); }
 
 Fleet parse_fleet(std::string_view text, std::string_view file) {
   const toml::table table = parse_toml(text, file);
@@ -227,6 +263,10 @@ Fleet parse_fleet(std::string_view text, std::string_view file) {
   for (Section& section : top.tables("relay")) {
     const Relay& relay = fleet.relays.emplace_back(read_relay(section));
     taken.node(section, relay, relay.shards);
+    section.finish();
+  }
+  for (Section& section : top.tables("warden")) {
+    taken.warden(section, fleet.wardens.emplace_back(read_warden(section)));
     section.finish();
   }
   for (Section& section : top.tables("decoy")) {

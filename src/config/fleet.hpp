@@ -15,8 +15,13 @@ namespace refract::config {
 inline constexpr unsigned kMaxNodeId = 4095;
 inline constexpr unsigned kMaxShards = 64;
 inline constexpr unsigned kMaxCheckers = 16;
+inline constexpr unsigned kMaxWardensTaps = 32;
 
-// What taps and relays have in common. Names and ids are unique over both.
+enum class Role : uint8_t { kTap, kRelay, kWarden };
+// As the fleet file spells it.
+const char* name_of(Role role);
+
+// What taps, relays and wardens have in common. Names and ids are unique over all of them.
 struct Node {
   std::string name;
   // From 1 up.
@@ -25,7 +30,7 @@ struct Node {
   IpAddress address;
   uint16_t port = 7300;
   Endpoint metrics;
-  // Takes no new tunnel (a relay) or starts no new handoff (a tap).
+  // Takes no new tunnel (a relay), starts no new handoff (a tap) or closes no link (a warden).
   // It lets a node stop without cutting a stream; that gain is not measured. Off, since such a node
   // serves nobody new. `refractctl drain` turns it on before a restart. See
   // journal/bugs/fixed/0096-drain-ends-too-soon.md and journal/bugs/fixed/0102-tap-never-drains.md.
@@ -52,6 +57,11 @@ struct Tap : Node {
   // The operator's word that the carrier lets no packet in a decoy's name in from the clients'
   // side. `refractctl tap add` writes false, and the tap then only observes.
   bool source_filter = true;
+  // The operator's word that the backplane port has two independent ways, as a bond has. A warden
+  // may then drain the link of this tap when it is cut off or slow, which ends that outage within
+  // 3 s. Off, since the carrier may have to take such a link back, and decoys are then heard.
+  // `refractctl tap confirm --second-way` turns it on. See journal/decisions/warden.md.
+  bool second_way = false;
 
   [[nodiscard]] bool only_observes() const { return observe_only || !source_filter; }
   [[nodiscard]] bool carries(const IpAddress& client) const;
@@ -74,6 +84,14 @@ struct Relay : Node {
   std::optional<std::vector<Prefix>> nat64_prefixes;
 
   bool operator==(const Relay&) const = default;
+};
+
+struct Warden : Node {
+  // The names of one route group's taps. One that is no longer listed is passed over.
+  std::vector<std::string> taps;
+
+  [[nodiscard]] bool looks_after(const Node& tap) const;
+  bool operator==(const Warden&) const = default;
 };
 
 struct Decoy {
@@ -136,10 +154,15 @@ struct Fleet {
   std::vector<Decoy> decoys;
   std::vector<Decoy> opted_out;
   std::vector<Decoy> unlisted;
+  std::vector<Warden> wardens;
 
-  // Taps, then relays.
+  // Taps, relays, then wardens.
   [[nodiscard]] std::vector<Node> nodes() const;
-  [[nodiscard]] bool is_relay(const Node& node) const;
+  // One that is not listed counts as a tap.
+  [[nodiscard]] Role role_of(const Node& node) const;
+  [[nodiscard]] bool is_relay(const Node& node) const { return role_of(node) == Role::kRelay; }
+  // Null if it has none.
+  [[nodiscard]] const Warden* warden_of(const Node& tap) const;
 
   // In use or not, by its host_name(). Null if the file has no such table.
   [[nodiscard]] const Decoy* find_decoy(std::string_view name) const;
@@ -148,6 +171,7 @@ struct Fleet {
   [[nodiscard]] Node node(std::string_view name) const;
   [[nodiscard]] const Tap& tap(std::string_view name) const;
   [[nodiscard]] const Relay& relay(std::string_view name) const;
+  [[nodiscard]] const Warden& warden(std::string_view name) const;
 
   bool operator==(const Fleet&) const = default;
 };

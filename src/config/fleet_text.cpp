@@ -113,7 +113,7 @@ void FleetText::set(std::string_view target, const Setting& setting) {
     }
     table = node->as_table();
   }
-  for (const std::string_view kind : {"tap", "relay", "decoy"}) {
+  for (const std::string_view kind : {"tap", "relay", "warden", "decoy"}) {
     table = table != nullptr ? table : entry(top, kind, name);
   }
   if (table == nullptr) {

@@ -23,7 +23,7 @@ class FleetText {
   void copy(std::string_view kind, std::string_view name, const FleetText& other);
   // Throws Error if no [[kind]] has that name.
   void remove(std::string_view kind, std::string_view name);
-  // `target` is station, egress, limits, or the name of a tap, relay or decoy.
+  // `target` is station, egress, limits, or the name of a node or decoy.
   void set(std::string_view target, const Setting& setting);
 
   // In TOML. Nothing unless the [[kind]] of that name spells the key out.

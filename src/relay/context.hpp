@@ -7,6 +7,7 @@
 #include "relay/handoff/admission.hpp"
 #include "relay/settings.hpp"
 #include "relay/taps/port.hpp"
+#include "relay/taps/wardens.hpp"
 #include "relay/timing/calibration.hpp"
 #include "relay/timing/departures.hpp"
 #include "relay/timing/distances.hpp"
@@ -29,6 +30,7 @@ struct Context {
   WallTime wall_time;
 
   RouteGroup& group = port.group();
+  Wardens wardens{port};
   EgressPolicy policy = settings->egress_policy();
   crypto::TokenMint mint{settings->backplane_key()};
   Stats stats;

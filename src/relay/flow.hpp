@@ -50,6 +50,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   bool ends_at_doubt(Instant now);
   // Does nothing once it has been claimed.
   void stay_plain(Outcome why, Instant now);
+  void handle_stand_in(const Wardens::Answer& answer, Instant now);
   // The tap is back, or asks to be told of every flow.
   void remind(const Tap& tap, bool restarted, Instant now);
   void handle_news(const Tap& tap, GateNews news, Instant now);

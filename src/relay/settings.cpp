@@ -15,6 +15,7 @@ EgressPolicy policy_of(const config::Fleet& fleet, const config::Relay& self) {
     denied.push_back({node.metrics.address});
   };
   std::ranges::for_each(fleet.taps, deny_node);
+  std::ranges::for_each(fleet.wardens, deny_node);
   for (const config::Relay& relay : fleet.relays) {
     deny_node(relay);
     for (const IpAddress& address : relay.egress_addresses) {
@@ -37,9 +38,11 @@ Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys 
       self_(fleet_.relay(name)),
       keys_(std::move(keys)),
       egress_policy_(policy_of(fleet_, self_)) {
-  for (const config::Tap& tap : fleet_.taps) {
-    pair_keys_[tap.id] = keys_.pair_key(self_.id, tap.id);
-  }
+  const auto agree_with = [&](const config::Node& node) {
+    pair_keys_[node.id] = keys_.pair_key(self_.id, node.id);
+  };
+  std::ranges::for_each(fleet_.taps, agree_with);
+  std::ranges::for_each(fleet_.wardens, agree_with);
 }
 
 void Settings::set_bundle(std::string text) {

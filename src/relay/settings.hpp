@@ -27,9 +27,9 @@ class Settings {
   [[nodiscard]] const config::Relay& self() const { return self_; }
   [[nodiscard]] const crypto::Key& backplane_key() const { return keys_.backplane; }
   [[nodiscard]] const config::NodeKeys& keys() const { return keys_; }
-  // Of a listed tap.
-  [[nodiscard]] const backplane::PairKey& pair_key(uint16_t tap) const {
-    return pair_keys_.at(tap);
+  // Of a listed tap or warden.
+  [[nodiscard]] const backplane::PairKey& pair_key(uint16_t node) const {
+    return pair_keys_.at(node);
   }
   [[nodiscard]] const std::string& bundle() const { return bundle_; }
   [[nodiscard]] uint64_t bundle_digest() const { return bundle_digest_; }

@@ -63,6 +63,7 @@ void Shard::list_taps() {
     shards += relay.shards;
   }
   context_.port.set_taps(RouteGroup::Member::of(context_.settings->fleet().taps), shards);
+  context_.wardens.set_fleet(*context_.settings);
   context_.port.set_relays(context_.settings->fleet());
   std::erase_if(catch_ups_, [&](const auto& tap) { return !context_.port.find(tap.first); });
 }
@@ -81,8 +82,7 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   backplane::for_each_message(datagram, [&](const auto& unchecked) { flows_.prefetch(unchecked); });
   const auto message = context_.port.open(datagram, now);
   if (!message) {
-    ++context_.stats.bad_datagrams;
-    return;
+    return handle_warden(datagram, now);
   }
   if (message->header.kind == backplane::Kind::kPingRequest) {
     return;
@@ -118,6 +118,15 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   if (catch_ups_[tap.id].is_due()) {
     catch_up_at_ = now;
   }
+}
+
+void Shard::handle_warden(ByteView datagram, Instant now) {
+  const bool is_sound = context_.wardens.open(datagram, now, [&](const Wardens::Answer& answer) {
+    if (Flow* flow = flows_.find(answer.flow.key); flow && flow->notices().flow() == answer.flow) {
+      flow->handle_stand_in(answer, now);
+    }
+  });
+  context_.stats.bad_datagrams += is_sound ? 0 : 1;
 }
 
 void Shard::handle_timer(Instant now) {
@@ -246,6 +255,7 @@ void Shard::ping(Instant now) {
       settings.fleet().handoffs && (context_.admission.is_accepting(settings) ||
                                     (refusal && context_.sessions.could_lift(*refusal)));
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
+  context_.wardens.report_due(now);
   ping_at_ = now + backplane::kPingInterval;
   catch_up_at_ = now;
 }

@@ -43,6 +43,7 @@ class Shard {
 
  private:
   void list_taps();
+  void handle_warden(ByteView datagram, Instant now);
   void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
   void tell_news(Tap& tap, Instant now);

@@ -1,6 +1,7 @@
 #include "tap/copies.hpp"
 
 #include "config/route_groups.hpp"
+#include "tap/wardship.hpp"
 
 namespace refract::tap {
 namespace {
@@ -56,7 +57,12 @@ bool Copies::review_taps(Instant now) {
                   .in_touch = in_touch,
                   .list_at = receiver.boot == tap.channel.boot ? receiver.list_at
                                                                : now + backplane::kWitnessWait,
-                  .away_since = std::min(receiver.away_since, away_since)};
+                  .away_since = std::min(receiver.away_since, away_since),
+                  .mark = receiver.mark,
+                  .vouch_from = receiver.vouch_from};
+    }
+    if (std::exchange(receiver.mark, tap.mark()) != tap.mark()) {
+      receiver.vouch_from = std::max(now, receiver.list_at);
     }
   }
   return changed;
@@ -71,7 +77,12 @@ void Copies::send(Instant now) {
   for (const uint16_t place : shared.taps.view()) {
     Peer& tap = shared.peer(place);
     Receiver& receiver = taps_[place];
-    const Told wanted{receiver.boot + tap.generation, shared.roster, shared.is_informed()};
+    if (!tap.ready && receiver.vouch_from != Instant::min() &&
+        is_vouched_for(shared, receiver.vouch_from)) {
+      receiver.vouch_from = Instant::min();
+    }
+    const Told wanted{receiver.mark, shared.roster,
+                      receiver.vouch_from == Instant::min() && shared.is_informed()};
     const bool lacks_all = !tap.ready && receiver.told != wanted;
     if (!receiver.in_touch || !tap.overlaps || next_step_ != kNever || now < receiver.list_at ||
         (!lacks_all && receiver.away_since == kNever)) {
@@ -84,7 +95,11 @@ void Copies::send(Instant now) {
     }
     const bool is_listed = list_entries(receiver, tap, lacks_all, now);
     if (advance(receiver, tap, now) && is_listed) {
-      receiver = {.boot = receiver.boot, .told = telling, .in_touch = true};
+      receiver = {.boot = receiver.boot,
+                  .told = telling,
+                  .in_touch = true,
+                  .mark = receiver.mark,
+                  .vouch_from = receiver.vouch_from};
     } else {
       next_step_ = now + kStep;
     }
@@ -121,7 +136,7 @@ bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
   auto& unanswered = receiver.unanswered;
   const auto is_needless = [&](const Entry* entry) {
     return !is_worth_a_copy(*entry, now) ||
-           entry->restored_to == static_cast<uint32_t>(receiver.boot);
+           entry->restored_to == static_cast<uint32_t>(receiver.mark);
   };
   std::erase_if(unanswered, [&](const Sent& sent) { return is_needless(sent.entry); });
   const size_t window = std::max(kLeastWindow, kWindowOfAll / tables_.shared->taps.view().size());

@@ -54,6 +54,9 @@ class Copies {
     Instant list_at;
     // It may have missed the flows that began since then.
     Instant away_since = kNever;
+    uint64_t mark = 0;
+    // We are its witness only if somebody vouches for us as of then. The least time, once one has.
+    Instant vouch_from = kNever;
     size_t listed_to = 0;  // a bucket
     std::vector<const Entry*> untold;
     std::vector<Sent> unanswered;

@@ -3,11 +3,13 @@
 #include "tap/lull.hpp"
 #include "tap/relay_choice.hpp"
 #include "tap/setup.hpp"
+#include "tap/wardship.hpp"
 
 namespace refract::tap {
 
 void Housekeeping::handle_timer(Instant now) {
   const bool was_informed = shared_.is_informed();
+  obey_recall(tables_);
   review_roster(shared_);
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
   const bool shard_was_lost = review_shards(now);

@@ -42,7 +42,7 @@ uint32_t take_place(Shared& shared, backplane::PeerId id) {
   return index;
 }
 
-uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, bool is_tap) {
+uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, config::Role role) {
   const uint32_t index = take_place(shared, {node.id, shard});
   if (index == Shared::kNoPeer) {
     throw Error("no room for {}: a tap knows at most {} taps and relay shards, past ones included",
@@ -51,7 +51,9 @@ uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, bo
   Peer& peer = shared.peer(index);
   peer.address = in_network_order(node.address);
   peer.port = node.port + shard;
-  peer.is_tap = is_tap;
+  peer.is_tap = role == config::Role::kTap;
+  peer.warden = role == config::Role::kTap ? peer.warden : 0;
+  peer.is_warden = role == config::Role::kWarden;
   peer.unlisted_at = {};
   peer.id = {node.id, shard};
   return index;
@@ -88,6 +90,8 @@ bool runs_under_old_id(Shared& shared, const Peer& tap) {
   });
 }
 
+uint16_t id_of(const config::Warden* warden) { return warden != nullptr ? warden->id : 0; }
+
 void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& self) {
   std::bitset<kMaxPeers> listed;
   std::vector<uint16_t> taps;
@@ -95,10 +99,11 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
   const std::map<std::string, size_t> regions = config::regions(fleet.taps);
   for (const config::Tap& tap : fleet.taps) {
     if (tap.id != self.id) {
-      listed.set(taps.emplace_back(place_peer(shared, tap, 0, true)));
+      listed.set(taps.emplace_back(place_peer(shared, tap, 0, config::Role::kTap)));
       Peer& peer = shared.peer(taps.back());
       peer.overlaps = overlap(tap, self);
       peer.covers = covers(tap, self);
+      peer.warden = id_of(fleet.warden_of(tap));
       peer.roster_part = regions.at(tap.name) == regions.at(self.name) ? roster_part(tap) : 0;
       if (!peer.listed) {
         peer.is_newcomer = shared.generation != 0 && !runs_under_old_id(shared, peer);
@@ -114,10 +119,15 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
     const config::Relay& relay = fleet.relays[index];
     const unsigned shards = running_shards(shared, relay);
     for (unsigned shard = 0; shard < shards; ++shard) {
-      listed.set(relays.emplace_back(place_peer(shared, relay, shard, false)));
+      listed.set(relays.emplace_back(place_peer(shared, relay, shard, config::Role::kRelay)));
       shared.peer(relays.back()).is_dealt = dealt[index];
     }
   }
+  const config::Warden* warden = fleet.warden_of(self);
+  if (warden != nullptr) {
+    listed.set(place_peer(shared, *warden, 0, config::Role::kWarden));
+  }
+  raw::poke(shared.warden, id_of(warden));
   for (uint32_t index = 0; index < kMaxPeers; ++index) {
     raw::poke(shared.peer(index).listed, listed[index]);
   }
@@ -176,7 +186,7 @@ void note_attached(Shared& shared, Instant now) {
 void recall(Shared& shared, const Record& record) {
   shared.has_served = true;
   for (const uint16_t id : record.relays()) {
-    place_peer(shared, {.name = "an earlier relay", .id = id}, 0, false);
+    place_peer(shared, {.name = "an earlier relay", .id = id}, 0, config::Role::kRelay);
   }
   for (const Endpoint& decoy : record.decoys()) {
     shared.decoys_held.add(decoy);
@@ -203,7 +213,7 @@ void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config:
   const bool is_renumbered = fleet.tap(self.name).id != shared.self.id.node;
   if (std::exchange(shared.is_renumbered, is_renumbered) != is_renumbered || has_new_clients) {
     raw::fence();
-    raw::poke(shared.generation, shared.generation + 1);
+    raw::fetch_add(shared.generation, 1);
   }
   list_decoys(shared, fleet);
   raw::poke(shared.reset_seed, Reader(crypto::derive(keys.backplane, "reset marks")).u64());

@@ -51,6 +51,23 @@ TEST(Fleet, ReadsNodesAndSafeDefaults) {
   EXPECT_THAT([&] { std::ignore = fleet.tap("relay0"); }, refuses("no tap named"));
 }
 
+std::string with_warden(std::string_view taps) {
+  return fmt::format("{}[[warden]]\nname = 'w'\nid = 3\naddress = '10.0.0.3'\ntaps = {}\n", kFleet,
+                     taps);
+}
+
+TEST(Fleet, GivesATapOneWardenAtMost) {
+  const std::string text = with_warden("['Tap0', 'removed']");
+  const Fleet fleet = parse(text);
+  EXPECT_EQ(fleet.warden_of(fleet.tap("tap0")), &fleet.warden("w"));
+  EXPECT_EQ(fleet.role_of(fleet.node("w")), Role::kWarden);
+  EXPECT_FALSE(fleet.tap("tap0").second_way);
+  EXPECT_THAT([] { parse(with_warden("['tap0']")); }, refuses("must list 2 to 32 taps"));
+  const std::string second =
+      "[[warden]]\nname = 'v'\nid = 4\naddress = '10.0.0.4'\ntaps = ['tap1', 'tap0']\n";
+  EXPECT_THAT([&] { parse(text + second); }, refuses("is tap0, which w has already"));
+}
+
 TEST(Fleet, ReadsAnUntidyFileAsACleanOne) {
   for (const std::string& text : {changed("\n", " \r\n\t"), "\xef\xbb\xbf" + std::string(kFleet),
                                   changed("[[tap]]", "[[ Tap ]]"), changed("shards", "SHARDS"),

@@ -66,7 +66,8 @@ def files(folder):
 
 
 @pytest.mark.parametrize("program",
-                         ["refractctl", "refract-tap", "refract-relay", "refract-client"])
+                         ["refractctl", "refract-tap", "refract-relay", "refract-warden",
+                          "refract-client"])
 def test_help_and_version(program):
     command = ["unshare", "--net", BIN / program]
     assert f"Usage: {program}" in subprocess.check_output([*command, "--help"], text=True)
@@ -90,6 +91,23 @@ def test_a_bad_change_names_its_cause_and_changes_nothing(ctl, tmp_path, words, 
     before = files(tmp_path)
     assert cause in ctl(*words, ok=False)
     assert files(tmp_path) == before
+
+
+def test_a_warden_needs_one_route_group_and_gets_no_key_but_its_own(ctl, listed, tmp_path):
+    ctl("tap", "add", "tap1", "--address", "127.0.0.4", *TAP[5:], "--clients", "198.18.0.0/16")
+    add = "warden", "add", "warden0", "--address", "127.0.0.5", "--taps", "tap0"
+    assert 'no tap named "tap9"' in ctl(*add, "tap9", ok=False)
+    assert "need the same clients" in ctl(*add, "tap1", ok=False)
+    ctl("set", "tap1", "clients", "[]")
+    ctl(*add, "tap1")
+    ctl("tap", "confirm", "tap1", "--second-way")
+    ctl("export", "warden0", "out")
+    fleet = tomllib.loads((tmp_path / "out/fleet.toml").read_text())
+    assert [tap.get("second_way") for tap in fleet["tap"]] == [None, True]
+    assert {key.stem for key in tmp_path.glob("out/keys/*")} == {"node-warden0", "peer-warden0"}
+    assert not list(tmp_path.glob("out/**/*.profile"))
+    assert "warden0  warden  down" in ctl("status")
+    ctl("warden", "remove", "warden0")
 
 
 def test_a_node_gets_only_its_own_keys_and_they_are_private(ctl, listed, tmp_path):

@@ -78,6 +78,7 @@ class Rig : private backplane::Sink {
   }
 
   void reload(const config::Fleet& fleet) { shard_.reload(settings_with_decoy(fleet), now); }
+  void introduce(uint16_t node) { channels_[node].learn(last_ping.begin()->second.boot, 0); }
   void wipe(uint16_t tap) { ++wipes_[tap]; }
   uint64_t boot(uint16_t tap) { return 1 + wipes_[tap]; }
   [[nodiscard]] const Stats& stats() const { return shard_.stats(); }

@@ -33,10 +33,10 @@ Turn turn_of(const File* file) {
                                            : Turn::kProfile;
 }
 
-Files files_for(bool relay, const std::vector<File>& by_kind, const std::vector<File>& own) {
+Files files_for(config::Role role, const std::vector<File>& by_kind, const std::vector<File>& own) {
   Files list;
   for (const File& file : by_kind) {
-    if (goes_to(relay, file.name)) {
+    if (goes_to(role, file.name)) {
       list.push_back(&file);
     }
   }
@@ -88,7 +88,7 @@ void send_whole(const FleetFiles& files, const Release& release, Holding& held) 
   constexpr size_t kBatchBytes = 16 << 20;
   const std::vector<std::string> after = release.state.lineage();
   const std::vector<File> own = own_files(release, held);
-  const Files all = files_for(release.fleet.is_relay(held.node), release.files, own);
+  const Files all = files_for(release.fleet.role_of(held.node), release.files, own);
   const std::set<std::string> needed = offer(files, held, after, all, {});
   // Profiles that would not fit in one message go ahead of the fleet file that names them.
   bool went_ahead = false;
@@ -107,7 +107,7 @@ void send_whole(const FleetFiles& files, const Release& release, Holding& held) 
     }
   }
   const std::vector<File> latest = went_ahead ? own_files(release, held) : own;
-  const Files rest = files_for(release.fleet.is_relay(held.node), release.files, latest);
+  const Files rest = files_for(release.fleet.role_of(held.node), release.files, latest);
   const std::set<std::string> left = went_ahead ? offer(files, held, after, rest, {}) : needed;
   if (!left.empty() && !offer(files, held, after, rest, left).empty()) {
     throw Error("its files changed meanwhile; apply again");
@@ -193,6 +193,8 @@ bool deliver(const FleetFiles& files, const Release& release) {
   std::vector<Holding> nodes = visit(files, {fleet.taps.begin(), fleet.taps.end()}, send_all);
   std::ranges::move(visit(files, {fleet.relays.begin(), fleet.relays.end()}, send_all),
                     std::back_inserter(nodes));
+  std::ranges::move(visit(files, {fleet.wardens.begin(), fleet.wardens.end()}, send_all),
+                    std::back_inserter(nodes));
   return report_failures(files, nodes);
 }
 
@@ -253,7 +255,7 @@ void export_node(const FleetFiles& files, std::string_view name, const io::Path&
   const std::vector<File> by_kind = gather(files, fleet);
   const FleetFiles target(folder / FleetFiles::kFleetName);
   std::vector<io::FileWrite> writes;
-  for (const File* file : files_for(fleet.is_relay(node), by_kind, own)) {
+  for (const File* file : files_for(fleet.role_of(node), by_kind, own)) {
     writes.push_back(target.to_write(file->name, file->content));
   }
   io::write_files(writes);

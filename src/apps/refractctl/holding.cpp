@@ -135,18 +135,23 @@ Switch latest_switch(Switch order, const std::vector<Holding>& nodes) {
   return order;
 }
 
-bool goes_to(bool relay, std::string_view name) {
+bool goes_to(config::Role role, std::string_view name) {
   const bool is_tags = name.starts_with("keys/tag-");
-  return relay ? !is_tags
-               : is_tags || name == FleetFiles::kFleetName ||
-                     name == FleetFiles::key_file("backplane");
+  switch (role) {
+    case config::Role::kRelay:
+      return !is_tags;
+    case config::Role::kTap:
+      return is_tags || name == FleetFiles::kFleetName || name == FleetFiles::key_file("backplane");
+    default:
+      return name == FleetFiles::kFleetName;
+  }
 }
 
 std::optional<std::string> lacking(const io::Hashes& folder, const io::Hashes& in_force,
-                                   bool relay) {
+                                   config::Role role) {
   for (const auto& [name, hash] : folder) {
     const auto held = in_force.find(name);
-    if (name != FleetFiles::kFleetName && goes_to(relay, name) &&
+    if (name != FleetFiles::kFleetName && goes_to(role, name) &&
         (held == in_force.end() || held->second != hash)) {
       return name;
     }

@@ -56,11 +56,11 @@ std::vector<Holding> visit_all(const io::FleetFiles& files, const Visit& then = 
 Switch latest_switch(Switch order, const std::vector<Holding>& nodes);
 
 // Whether a file of the state goes to relays, or to taps.
-bool goes_to(bool relay, std::string_view name);
+bool goes_to(config::Role role, std::string_view name);
 
 // The first of a folder's keys and bundle that a node of that kind should have in force, and has
 // not.
 std::optional<std::string> lacking(const io::Hashes& folder, const io::Hashes& in_force,
-                                   bool relay);
+                                   config::Role role);
 
 }  // namespace refract::ctl

@@ -101,7 +101,8 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
       throw Error(
           "{0} is in use, and {1} no longer lists it; list it again as {2} does, or run "
           "`refractctl {3} remove {0}`",
-          held.node.name, FleetFiles::kFleetName, kSentName, is_relay ? "relay" : "tap");
+          held.node.name, FleetFiles::kFleetName, kSentName,
+          name_of(change.in_force.role_of(held.node)));
     }
   }
 }

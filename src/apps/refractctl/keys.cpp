@@ -44,7 +44,7 @@ std::optional<std::string> unfinished(const FleetFiles& files, const Change& cha
     if (held.failure) {
       return fmt::format("{} may lack key {}: {}", held.node.name, key, *held.failure);
     }
-    if (const auto name = lacking(hashes, held.in_force, change.fleet.is_relay(held.node))) {
+    if (const auto name = lacking(hashes, held.in_force, change.fleet.role_of(held.node))) {
       return fmt::format("{} does not have the newest {}", held.node.name, *name);
     }
   }

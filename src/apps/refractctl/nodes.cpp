@@ -1,4 +1,4 @@
-// Commands on one tap or relay.
+// Commands on one node.
 
 #include <absl/strings/str_replace.h>
 
@@ -10,6 +10,7 @@
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
+#include "apps/refractctl/wardens.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -107,6 +108,8 @@ void add_node(const CLI::App& add, const std::string& kind) {
     change.text.add(kind, settings);
     if (kind == "relay") {
       settle_way_out(change, name);
+    } else if (kind == "warden") {
+      require_one_route_group(change.fleet, add.get_option("--taps")->results());
     }
     // An earlier node of that name may have left its key, and may have been stolen.
     change.files[key_file_of(name)] = std::nullopt;
@@ -127,11 +130,15 @@ void add_statements(CLI::App& command) {
   // journal/decisions/forged-sources.md.
   command.add_flag("--source-filter")
       ->description("State that the carrier lets in no packet that is forged in a decoy's name");
+  // Lets a warden end the outage that a tap causes when it is cut off or slow. Off, since the
+  // carrier may have to take a drained link back. See journal/decisions/warden.md.
+  command.add_flag("--second-way")
+      ->description("State that its backplane port has two independent ways, as a bond has");
 }
 
 void confirm_tap(const CLI::App& confirm) {
-  if (confirm.count("--source-filter") == 0) {
-    throw Error("say what you confirm: --source-filter");
+  if (confirm.count("--source-filter") + confirm.count("--second-way") == 0) {
+    throw Error("say what you confirm: --source-filter or --second-way");
   }
   const io::FleetFiles files = fleet_files(confirm);
   const auto name = confirm.get_option("NAME")->as<std::string>();
@@ -141,17 +148,27 @@ void confirm_tap(const CLI::App& confirm) {
       change.text.set(tap.name, setting);
     }
   });
-  const config::Tap tap = files.fleet().tap(name);
-  fmt::print("{} {}. If it falls silent, handoffs wait for it.\n", tap.name,
-             tap.only_observes() ? "only observes" : "is in service");
+  const config::Fleet fleet = files.fleet();
+  const config::Tap& tap = fleet.tap(name);
+  fmt::print("{} {}. If it falls silent, handoffs wait for it{}.\n", tap.name,
+             tap.only_observes() ? "only observes" : "is in service",
+             fleet.warden_of(tap) != nullptr ? ", or until its warden has closed its link" : "");
   require_delivered(delivered);
+}
+
+// While another command is under way, the folder and the node differ.
+NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
+  const FolderLock lock(files);
+  const Standard standard(files);
+  return ask_status(files, standard, standard.fleet.node(name));
 }
 
 void remove_node(const io::FleetFiles& files, const std::string& kind, const std::string& name) {
   const std::string leaving = config::tidy(name);
   const auto lists = [&](const config::Fleet& fleet) {
-    return (kind == "tap" ? std::ranges::count(fleet.taps, leaving, &config::Node::name)
-                          : std::ranges::count(fleet.relays, leaving, &config::Node::name)) > 0;
+    return std::ranges::any_of(fleet.nodes(), [&](const config::Node& node) {
+      return node.name == leaving && name_of(fleet.role_of(node)) == kind;
+    });
   };
   const auto edit = [&](Change& change) {
     // The name may have gone to a node of the other kind since.
@@ -175,7 +192,18 @@ CLI::App* add_kind(CLI::App& app, const std::string& kind) {
 
   CLI::App* remove = group->add_subcommand("remove", "Unlist a " + kind + "; drain it first");
   const CLI::Option* name = remove->add_option("NAME")->required();
-  remove->callback([=] { remove_node(fleet_files(*remove), kind, name->as<std::string>()); });
+  const CLI::Option* force =
+      kind == "warden" ? remove->add_flag("--force")->description("Even if it holds a link closed")
+                       : nullptr;
+  remove->callback([=] {
+    const io::FleetFiles files = fleet_files(*remove);
+    const std::string leaving = config::tidy(name->as<std::string>());
+    if (force != nullptr && force->count() == 0 &&
+        std::ranges::count(files.fleet().wardens, leaving, &config::Node::name) > 0) {
+      require_no_link_held(ask_between_changes(files, leaving));
+    }
+    remove_node(files, kind, leaving);
+  });
   return add;
 }
 
@@ -185,21 +213,45 @@ bool set_draining(const io::FleetFiles& files, const std::string& name, bool dra
   });
 }
 
-// While another command is under way, the folder and the node differ.
-NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
-  const FolderLock lock(files);
-  const Standard standard(files);
-  return ask_status(files, standard, standard.fleet.node(name));
+// A draining tap starts no handoff, so users who stayed on its link would be left with none.
+// `fleet` is from before the drain.
+void move_users_off(const io::FleetFiles& files, const config::Fleet& fleet,
+                    const config::Tap& tap) {
+  constexpr Duration kLongestClosing = 15s;
+  constexpr Duration kLongestLull = 2s;
+  const config::Warden* warden = fleet.warden_of(tap);
+  const NodeStatus before = ask_between_changes(files, tap.name);
+  const Instant deadline = io::now() + (warden != nullptr ? kLongestClosing : kLongestLull);
+  std::optional<std::string> cause = "it has no warden";
+  while (before.state != "down" && io::now() < deadline) {
+    if (warden != nullptr &&
+        !(cause = why_not_closed(ask_between_changes(files, warden->name), tap.name))) {
+      fmt::print("{} keeps the link of {} closed.\n", warden->name, tap.name);
+      return;
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  if (ask_between_changes(files, tap.name).tags > before.tags) {
+    set_draining(files, tap.name, tap.draining);
+    throw Error("users still cross {}, and {}. Route traffic off its link, and drain it again",
+                tap.name, *cause);
+  }
 }
 
 void drain(const io::FleetFiles& files, const std::string& name, std::chrono::seconds wait) {
+  const config::Fleet fleet = files.fleet();
   const bool delivered = set_draining(files, name, true);
+  if (const auto tap = std::ranges::find(fleet.taps, config::tidy(name), &config::Node::name);
+      tap != fleet.taps.end()) {
+    move_users_off(files, fleet, *tap);
+  }
   const Instant deadline = io::now() + wait;
   while (true) {
     const NodeStatus status = ask_between_changes(files, name);
     if (status.state != "draining" && !status.drains_anyway) {
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
+    require_no_link_held(status);
     const uint64_t flows = status.gated.value_or(status.flows);
     if (flows + status.streams == 0) {
       fmt::print("{} is idle, and can be stopped.\n", name);
@@ -311,6 +363,11 @@ void add_nodes(CLI::App& app) {
   confirm->add_option("NAME")->required();
   add_statements(*confirm);
   confirm->callback([=] { confirm_tap(*confirm); });
+
+  add_kind(app, "warden")
+      ->add_option("--taps", "The taps of one route group")
+      ->required()
+      ->expected(2, config::kMaxWardensTaps);
 
   CLI::App* relay = add_kind(app, "relay");
   relay->add_option("--shards", "One for each core (1)");

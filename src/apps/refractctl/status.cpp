@@ -18,7 +18,7 @@ void print_table(const std::vector<NodeStatus>& nodes) {
   }
   const auto row = [width](const auto& name, const auto&... cells) {
     std::string line =
-        fmt::format("{:{}}  {:5}  {:9}  {:7}  {:>7}  {:>8}  {:>7}  {:>4}  {:>8}  {:>7}  {}", name,
+        fmt::format("{:{}}  {:6}  {:9}  {:7}  {:>7}  {:>8}  {:>7}  {:>4}  {:>8}  {:>7}  {}", name,
                     width, cells...);
     fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
   };
@@ -29,6 +29,8 @@ void print_table(const std::vector<NodeStatus>& nodes) {
     const std::string detail = absl::Utf8SafeCHexEscape(node.detail);
     if (node.state == "down") {
       row(node.name, node.role, node.state, "-", "-", "-", "-", "-", "-", "-", detail);
+    } else if (node.role == "warden") {
+      row(node.name, node.role, node.state, version, "-", "-", "-", "-", "-", "-", detail);
     } else if (node.role == "tap") {
       row(node.name, node.role, node.state, version, node.flows, node.tags, "-", "-", "-", "-",
           detail);

@@ -44,6 +44,10 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.silent_taps.insert(label(line, "tap"));
     } else if (name == "tap_narrow" && value > 0) {
       status.narrow_taps.insert(label(line, "tap"));
+    } else if (name == "link" && value > 0) {
+      status.links[label(line, "tap")] = label(line, "state");
+    } else if (name == "stands_in" && value > 0) {
+      status.stood_in.insert(label(line, "tap"));
     } else if (name == "gated_flows") {
       status.gated = static_cast<uint64_t>(value);
     } else if (name == "load") {
@@ -64,6 +68,7 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
     const auto hears = [&](const NodeStatus& each) {
       return each.role == "relay" && each.state != "down" && !misses(each);
     };
+    const auto stands_in = [&](const NodeStatus& each) { return each.stood_in.contains(tap.name); };
     const auto deaf = std::ranges::find_if(nodes, misses);
     if (deaf == nodes.end()) {
       continue;
@@ -73,11 +78,28 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
     if (const auto other = std::ranges::find_if(nodes, hears);
         other != nodes.end() && tap.state != "down") {
       tap.detail += fmt::format("but {} does; check {} and its backplane", other->name, deaf->name);
+    } else if (const auto warden = std::ranges::find_if(nodes, stands_in); warden != nodes.end()) {
+      tap.detail += fmt::format("so {} answers in its place", warden->name);
     } else {
       tap.detail += fmt::format(
           "and leaves its route group plain. If {0} is gone for good, route traffic off its link "
           "and run `refractctl tap remove {0}`",
           tap.name);
+    }
+  }
+}
+
+void note_links(std::vector<NodeStatus>& nodes) {
+  const std::map<std::string, std::string> meanings{
+      {"closed", "its link is held closed"},
+      {"returning", "its link opens once it has caught up"},
+      {"taken_back", "the carrier has taken its link back, and decoys may be heard there"}};
+  for (const NodeStatus& warden : nodes) {
+    for (const auto& [name, state] : warden.links) {
+      if (const auto tap = std::ranges::find(nodes, name, &NodeStatus::name);
+          tap != nodes.end() && meanings.contains(state)) {
+        tap->detail += (tap->detail.empty() ? "" : "; ") + meanings.at(state);
+      }
     }
   }
 }
@@ -94,7 +116,8 @@ void note_narrow_taps(std::vector<NodeStatus>& nodes) {
 }
 
 // How a node is behind the folder.
-std::optional<std::string> lag_of(const Standard& standard, const io::Json& reply, bool relay) {
+std::optional<std::string> lag_of(const Standard& standard, const io::Json& reply,
+                                  config::Role role) {
   const auto handoffs = standard.fleet_files.find(reply.at("fleet"));
   if (handoffs == standard.fleet_files.end()) {
     return "it runs another fleet file";
@@ -107,7 +130,7 @@ std::optional<std::string> lag_of(const Standard& standard, const io::Json& repl
   if (order.stopped && order < standard.last_switch && !standard.last_switch.stopped) {
     return "it has not started";
   }
-  if (const auto name = lacking(standard.hashes, reply.value("in_force", io::Hashes()), relay)) {
+  if (const auto name = lacking(standard.hashes, reply.value("in_force", io::Hashes()), role)) {
     return "it has another " + *name;
   }
   return reply.at("state") != standard.state.id ? std::optional("it missed a change")
@@ -131,8 +154,8 @@ Standard::Standard(const io::FleetFiles& files)
 NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
                       const config::Node& node) {
   const config::Fleet& fleet = standard.fleet;
-  const bool relay = fleet.is_relay(node);
-  NodeStatus status{.name = node.name, .role = relay ? "relay" : "tap"};
+  const config::Role role = fleet.role_of(node);
+  NodeStatus status{.name = node.name, .role = name_of(role)};
   try {
     const io::Json reply = ask(files, node, io::Json::object());
     status.version = reply.at("version");
@@ -145,7 +168,7 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     if (!standard.state.follows(reply.value("state", ""))) {
       status.state = "ahead";
       status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
-    } else if (const auto lag = lag_of(standard, reply, relay)) {
+    } else if (const auto lag = lag_of(standard, reply, role)) {
       status.drains_anyway = node.draining && look_at(files, node).drains();
       // One that cannot write has taken all that it can.
       status.state =
@@ -159,7 +182,9 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     } else if (!standard.fleet_files.at(reply.at("fleet"))) {
       status.state = "stopped";
     } else {
-      status.state = !relay && fleet.tap(node.name).only_observes() ? "observing" : "ready";
+      status.state = role == config::Role::kTap && fleet.tap(node.name).only_observes()
+                         ? "observing"
+                         : "ready";
     }
     if (const std::string cause = reply.value("unsaved", "");
         status.detail.empty() && !cause.empty()) {
@@ -185,6 +210,7 @@ std::vector<NodeStatus> survey(const io::FleetFiles& files) {
   std::vector<NodeStatus> all(asked.size());
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
   note_silent_taps(all);
+  note_links(all);
   note_narrow_taps(all);
   return all;
 }

@@ -9,7 +9,7 @@ namespace refract::ctl {
 
 struct NodeStatus {
   std::string name;
-  // tap or relay.
+  // tap, relay or warden.
   std::string role;
   // ready, draining, observing, stopped, starting, outdated, ahead or down.
   std::string state;
@@ -41,10 +41,13 @@ struct NodeStatus {
   std::set<std::string> silent_taps;
   // And those with which only short datagrams pass.
   std::set<std::string> narrow_taps;
+  // A warden's: the state of each tap's link, and the taps in whose place it answers.
+  std::map<std::string, std::string> links;
+  std::set<std::string> stood_in;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,
-                                 handoffs, reasons)
+                                 handoffs, reasons, links)
 };
 
 // The folder, as nodes are compared with it.

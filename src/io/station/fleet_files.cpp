@@ -83,7 +83,11 @@ config::NodeKeys FleetFiles::with_peer_keys(config::NodeKeys keys, const config:
 }
 
 config::NodeKeys FleetFiles::keys_of(const config::Fleet& fleet, const config::Node& node) const {
-  return with_peer_keys(fleet.is_relay(node) ? relay_keys(fleet) : tap_keys(fleet), fleet, node);
+  const config::Role role = fleet.role_of(node);
+  return with_peer_keys(role == config::Role::kRelay ? relay_keys(fleet)
+                        : role == config::Role::kTap ? tap_keys(fleet)
+                                                     : config::NodeKeys{},
+                        fleet, node);
 }
 
 std::optional<std::string> FleetFiles::lacking_key(const config::Node& node) const {

@@ -42,6 +42,10 @@ void check_interfaces(const config::Tap& tap, HostCheck& host) {
     check_cards({Card::of(tap.client_interface), Card::of(tap.decoy_interface),
                  Card::of(tap.backplane_interface)},
                 count_processors(), host);
+    if (tap.second_way && Card::of(tap.backplane_interface).driver != "bonding") {
+      host.caution(fmt::format("{} is no bond, so it cannot have the second way that is stated",
+                               tap.backplane_interface));
+    }
   }
 }
 

@@ -31,7 +31,7 @@ Descriptor bind_backplane(const config::Tap& self) {
 // The settings that a reload may change, made equal.
 config::Tap fixed_part(config::Tap tap) {
   tap.draining = tap.observe_only = tap.pass_link_state = false;
-  tap.source_filter = false;
+  tap.source_filter = tap.second_way = false;
   tap.clients.clear();
   return tap;
 }

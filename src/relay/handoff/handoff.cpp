@@ -49,9 +49,13 @@ Handoff::~Handoff() {
   }
 }
 
+void Handoff::note_watched(Instant earliest, Instant latest) {
+  first_watched_at_ = std::min(first_watched_at_, earliest);
+  watched_at_ = std::max(watched_at_, latest);
+}
+
 void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at) {
-  first_watched_at_ = std::min(first_watched_at_, at);
-  watched_at_ = std::max(watched_at_, at);
+  note_watched(at, at);
   if (reply.status == backplane::Status::kOutdated) {
     failure_ = Outcome::kFleetDiffers;
   } else if (reply.status != backplane::Status::kOk) {

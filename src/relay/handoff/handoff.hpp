@@ -39,6 +39,8 @@ class Handoff {
   ~Handoff();
 
   // A tap's first answer to the watch, given at `at`.
+  // A watch was answered at some time between these two.
+  void note_watched(Instant earliest, Instant latest);
   void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at);
   // A copy of a packet, once following().
   void handle_copy(const backplane::Message& message, Instant at);

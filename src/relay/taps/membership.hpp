@@ -28,10 +28,21 @@ class Membership {
   [[nodiscard]] Instant unlinked_until() const { return unlinked_until_; }
   // It has been silent or without its link for kGateSilence.
   [[nodiscard]] bool is_away() const { return is_away_; }
+  // The id of the warden that looks after it, or 0.
+  [[nodiscard]] uint16_t warden() const { return warden_; }
+  // Its warden says that it may have missed watches, and has yet to be recalled.
+  [[nodiscard]] bool is_doubted() const { return warden_ != 0 && word_ == Word::kDoubted; }
 
  private:
   friend class RouteGroup;
 
+  // What its warden last said of it.
+  enum class Word : uint8_t { kNone, kVouched, kDoubted };
+
+  uint16_t warden_ = 0;
+  Word word_ = Word::kNone;
+  // Until then its warden is taken to answer in its place.
+  Instant stood_in_until_ = Instant::min();
   bool is_new_ = false;
   bool is_refused_ = false;
   bool has_link_ = true;

@@ -16,6 +16,11 @@ void Notices::watch(const backplane::Passed& syn, Instant now) {
   const auto segment = tcp::parse_segment(syn.view());
   syn_timestamp_ = segment && segment->timestamps ? segment->timestamps->value : 0;
   watched_from_ = now;
+  for (const Tap* tap : needed_taps()) {
+    if (RouteGroup::has_stand_in(*tap, now)) {
+      stand_ins_.push_back({tap->id});
+    }
+  }
   announce(Kind::kWatch, now);
 }
 
@@ -45,9 +50,11 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   at_gate_.reset();
   // If none of its data was silenced, the decoy has nothing to send again, and may not be reset.
   // Nor may it, if its retries vanish at a tap that has lost power.
-  const bool decoy_is_gone = decoy_retries_ &&
-                             !context_.group.is_silent(context_.port.find(gate_), now) &&
-                             context_.group.may_claim(flow_.key.client.address, now);
+  const auto may_swallow = [&](const Tap* tap) {
+    return context_.group.is_silent(tap, now) && !is_stood_in(tap->id);
+  };
+  const bool decoy_is_gone = decoy_retries_ && context_.port.find(gate_) != nullptr &&
+                             std::ranges::none_of(needed_taps(), may_swallow);
   release_ = {.flow = flow_,
               .epoch = epoch_,
               .remains = decoy_is_gone ? of_client : backplane::Release::Remains::kSocket,
@@ -88,11 +95,21 @@ bool Notices::acknowledge(Kind notice, uint16_t tap) {
   return true;
 }
 
+void Notices::note_stand_in(uint16_t tap) {
+  std::ranges::find(stand_ins_, tap, &StandIn::tap)->has_answered = true;
+  acknowledge(Kind::kWatch, tap);
+}
+
 void Notices::remind(const Tap& tap, Instant now) {
   if (std::ranges::count(needed_taps(), &tap) == 0) {
     return;
   }
   retries_ = 0;
+  // From here on only the tap's own answer counts, unless the warden's has and the gate is known.
+  const auto is_void = [&](const StandIn& each) {
+    return each.tap == tap.id && (!each.has_answered || gate_ == 0);
+  };
+  stand_ins_.erase(std::ranges::remove_if(stand_ins_, is_void).begin(), stand_ins_.end());
   if (claim_ && tap.id == gate_) {
     send_claim(now);
   }
@@ -135,11 +152,27 @@ void Notices::handle_timer(Instant now) {
 // Only a silence that the shard sees at a tick ends with remind(), so a new one is looked at again.
 bool Notices::leaves_alone(const Tap& tap, Instant now) {
   constexpr Duration kSeen = 2 * backplane::kPingInterval;
-  const bool is_silent = context_.group.is_silent(&tap, now);
+  const bool is_silent = is_out_of_reach(tap.id, now);
   if (is_silent && tap.pings.live_until() > now - kSeen) {
     retry_at_ = std::min(retry_at_, now + kSeen);
   }
   return is_silent;
+}
+
+bool Notices::is_out_of_reach(uint16_t id, Instant now) const {
+  const Tap* tap = context_.port.find(id);
+  return tap != nullptr && asks_warden_for(id) ? !RouteGroup::has_stand_in(*tap, now)
+                                               : context_.group.is_silent(tap, now);
+}
+
+bool Notices::is_stood_in(uint16_t tap) const {
+  return std::ranges::count(stand_ins_, tap, &StandIn::tap) > 0;
+}
+
+bool Notices::asks_warden_for(uint16_t tap) const {
+  return notice_ == Kind::kWatch && std::ranges::any_of(stand_ins_, [&](const StandIn& each) {
+           return each.tap == tap && !each.has_answered;
+         });
 }
 
 bool Notices::awaits(uint16_t tap) const {
@@ -152,13 +185,16 @@ bool Notices::is_known_to_all() const {
 }
 
 bool Notices::settled(Instant now) const {
-  return std::ranges::all_of(waiting_, [&](uint16_t tap) {
-    return context_.group.is_silent(context_.port.find(tap), now);
-  });
+  return std::ranges::all_of(waiting_, [&](uint16_t tap) { return is_out_of_reach(tap, now); });
 }
 
 bool Notices::outlives_an_entry(Instant now) const {
-  return renew_at_ <= now && now - born() >= backplane::kOldestUnrenewed && !is_known_to_all();
+  const auto may_forget = [&](uint16_t id) {
+    const Tap* tap = context_.port.find(id);
+    return tap != nullptr && (id == gate_ || !RouteGroup::has_stand_in(*tap, now));
+  };
+  return renew_at_ <= now && now - born() >= backplane::kOldestUnrenewed &&
+         std::ranges::any_of(waiting_, may_forget);
 }
 
 bool Notices::owed() const {
@@ -181,10 +217,19 @@ void Notices::send_notice(Tap& tap, Instant now) {
   const auto send_with_timestamp = [&](const auto& body) {
     port.send(tap, notice_, syn_timestamp_, backplane::bytes_of(body), now);
   };
+  if (asks_warden_for(tap.id)) {
+    retry_at_ = std::min(
+        retry_at_, now + context_.wardens.ask(tap, flow_, now) + kFirstPatience * (4 << retries_));
+    return;
+  }
   if (notice_ == Kind::kWatch) {
-    // With no gate named, or a second tap that saw the SYN-ACK would not say so (rule 2).
+    // With no gate named, or a second tap that saw the SYN-ACK would not say so (rule 2). But the
+    // flow may have been claimed without a tap that was stood in for.
     port.send(tap,
-              backplane::Watch{.flow = flow_, .age = age(now), .syn_timestamp = syn_timestamp_},
+              backplane::Watch{.flow = flow_,
+                               .gate = is_stood_in(tap.id) ? gate_ : uint16_t{0},
+                               .age = age(now),
+                               .syn_timestamp = syn_timestamp_},
               now);
   } else if (notice_ == Kind::kOwn) {
     send_with_timestamp(backplane::Own{.flow = flow_,

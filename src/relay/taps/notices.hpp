@@ -34,6 +34,8 @@ class Notices {
 
   // Takes a tap's reply to the notice of that kind. True if it was awaited.
   bool acknowledge(backplane::Kind notice, uint16_t tap);
+  // The warden that is asked in that tap's place has answered.
+  void note_stand_in(uint16_t tap);
   // Tells a tap again, because it may have missed or lost the notice.
   void remind(const Tap& tap, Instant now);
   // Repeats the owner notice to a tap that doubts it, unless the flow ends first.
@@ -58,6 +60,9 @@ class Notices {
   [[nodiscard]] uint16_t epoch() const { return epoch_; }
   [[nodiscard]] uint32_t emit_number() const { return backplane::emit_number(flow_, epoch_); }
   [[nodiscard]] bool awaits(uint16_t tap) const;
+  // The watch went to that tap's warden in its place; and has yet to be answered.
+  [[nodiscard]] bool is_stood_in(uint16_t tap) const;
+  [[nodiscard]] bool asks_warden_for(uint16_t tap) const;
   // Every listed tap that was sent the notice has acknowledged it.
   [[nodiscard]] bool is_known_to_all() const;
   // Every tap that is not silent has.
@@ -71,9 +76,15 @@ class Notices {
   [[nodiscard]] bool lacks_second_tap() const;
 
  private:
+  struct StandIn {
+    uint16_t tap = 0;
+    bool has_answered = false;
+  };
+
   [[nodiscard]] auto needed_taps() const {
     return context_.group.needed_for(flow_.key.client.address, gate_);
   }
+  [[nodiscard]] bool is_out_of_reach(uint16_t tap, Instant now) const;
   bool leaves_alone(const Tap& tap, Instant now);
   void announce(backplane::Kind notice, Instant now);
   void send_notice(Tap& tap, Instant now);
@@ -84,6 +95,7 @@ class Notices {
   FlowId flow_;
   backplane::Kind notice_{};
   absl::InlinedVector<uint16_t, 8> waiting_;
+  absl::InlinedVector<StandIn, 4> stand_ins_;
   uint16_t gate_ = 0;
   uint16_t epoch_ = 0;
   bool has_second_tap_ = false;

@@ -1,6 +1,7 @@
 #include "relay/taps/port.hpp"
 
 #include "wire/backplane/load.hpp"
+#include "wire/backplane/unpack.hpp"
 #include "wire/frame.hpp"
 
 namespace refract::relay {
@@ -152,6 +153,9 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
             .last_shard = last_shard_,
             .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now),
             .relays = relays_};
+  if (RouteGroup::vouches_for(tap, (ping.memory & Ping::kWhole) != 0)) {
+    ping.vouched_through = tap.ponged_at;
+  }
   ping.set_roster(tap.roster());
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
@@ -202,15 +206,14 @@ void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant
 }
 
 std::optional<Message> Port::open(ByteView datagram, Instant now) {
-  if (datagram.size() < kHeaderSize || datagram.size() > kMaxDatagram) {
+  const auto whole = only_message(datagram);
+  if (!whole) {
     return std::nullopt;
   }
-  Message message{.body = datagram.subspan(kHeaderSize)};
-  std::memcpy(&message.header, datagram.data(), kHeaderSize);
+  const Message& message = *whole;
   const Header& header = message.header;
   Tap* tap = find(header.from.node);
-  if (tap == nullptr || header.size != message.body.size() ||
-      !is_authentic(self_, tap->key, header, message.body.data())) {
+  if (tap == nullptr || !is_authentic(self_, tap->key, header, message.body.data())) {
     return std::nullopt;
   }
   if (header.kind == Kind::kPingRequest) {
@@ -276,7 +279,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (restarted && old_boot != 0 && group_.taps().size() > 1) {
     unchecked_[tap.id] = now;
   }
-  const Instant answered = message.header.time;
+  const Instant answered = tap.ponged_at = message.header.time;
   read_clock(tap, {answered - pong->echo, now - answered}, restarted, now);
   tap.losses.note_pong(pong->echo);
   group_.note_pong(tap, *pong, now);

@@ -24,6 +24,13 @@ class Port {
   // `shards` counts the whole fleet's.
   void set_taps(std::vector<RouteGroup::Member> taps, size_t shards = 1);
   [[nodiscard]] RouteGroup& group() { return group_; }
+  [[nodiscard]] const backplane::Identity& self() const { return self_; }
+  // For an urgent datagram to a node that is no tap.
+  [[nodiscard]] backplane::Sink& urgent_sink() {
+    sink_.hold_until(backplane::kAtOnce);
+    sink_.join_up_to(0);
+    return sink_;
+  }
   [[nodiscard]] Tap* find(uint16_t id) { return group_.find(id); }
 
   // For how long our clock has stood still in all, as that of a paused virtual machine does.

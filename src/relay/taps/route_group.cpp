@@ -82,6 +82,39 @@ void RouteGroup::note_pong(Tap& tap, const backplane::Pong& pong, Instant now) {
   }
 }
 
+void RouteGroup::set_wardens(const config::Fleet& fleet) {
+  for (const Member& member : members_) {
+    const config::Warden* warden = fleet.warden_of(member.listed);
+    const uint16_t id = warden != nullptr ? warden->id : 0;
+    if (std::exchange(member.tap->warden_, id) != id) {
+      member.tap->stood_in_until_ = Instant::min();
+    }
+  }
+}
+
+void RouteGroup::note_briefing(uint16_t warden, const backplane::Briefing& briefing, Instant now) {
+  for (auto& [id, tap] : taps_) {
+    if (tap.warden_ != warden) {
+      continue;
+    }
+    if (briefing.doubted.has(id)) {
+      tap.word_ = Membership::Word::kDoubted;
+    } else if (briefing.vouched.has(id)) {
+      tap.word_ = Membership::Word::kVouched;
+    }
+    tap.stood_in_until_ = briefing.stood_in.has(id) ? now + backplane::kReportLife : Instant::min();
+  }
+}
+
+bool RouteGroup::has_stand_in(const Tap& tap, Instant now) {
+  return now < tap.stood_in_until_ && (tap.standing(now) >= Standing::kLate || tap.late_for_ > 0s);
+}
+
+bool RouteGroup::vouches_for(const Tap& tap, bool is_whole) {
+  return tap.warden_ != 0 && (tap.word_ == Membership::Word::kVouched ||
+                              (tap.word_ == Membership::Word::kNone && is_whole));
+}
+
 void RouteGroup::note_pause(Duration span, Instant now) {
   for (auto& [id, tap] : taps_) {
     tap.away_at_ += tap.away_at_ == kNever ? 0s : span;
@@ -99,8 +132,9 @@ void RouteGroup::review(Instant now) {
     tap.is_refused_ = false;
   }
   for (const Member& lacking : members_) {
-    if (const Standing standing = lacking.tap->standing(now);
-        standing != Standing::kPrompt && standing != Standing::kNew) {
+    if (const Standing standing = lacking.tap->standing(now); standing != Standing::kPrompt &&
+                                                              standing != Standing::kNew &&
+                                                              !has_stand_in(*lacking.tap, now)) {
       for (const Member& member : members_) {
         member.tap->is_refused_ |= config::overlap(member.listed, lacking.listed);
       }
@@ -132,7 +166,8 @@ absl::InlinedVector<GateNews, 4> RouteGroup::take_news(Tap& tap) {
 
 bool RouteGroup::may_claim(const IpAddress& client, Instant now) const {
   return std::ranges::none_of(members_, [&](const Member& member) {
-    return counts_on(member, client) && is_silent(member.tap, now);
+    return counts_on(member, client) && is_silent(member.tap, now) &&
+           !has_stand_in(*member.tap, now);
   });
 }
 

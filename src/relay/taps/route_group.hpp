@@ -17,6 +17,7 @@
 
 #include "config/fleet.hpp"
 #include "relay/taps/tap.hpp"
+#include "wire/backplane/warden.hpp"
 
 namespace refract::relay {
 
@@ -44,6 +45,10 @@ class RouteGroup {
   void set_members(std::vector<Member> members);
   // One that is authentic and fresh.
   void note_pong(Tap& tap, const backplane::Pong& pong, Instant now);
+  // Call after set_members().
+  void set_wardens(const config::Fleet& fleet);
+  // One that is authentic, fresh, and the latest.
+  void note_briefing(uint16_t warden, const backplane::Briefing& briefing, Instant now);
   // The tap has acknowledged all of the shard's flows.
   static void note_caught_up(Tap& tap) { tap.caught_up_ = tap.mark_; }
   // The shard's own absence must not pass for a tap's silence (rules 1 and B).
@@ -78,6 +83,12 @@ class RouteGroup {
   }
   // Whether a watch can be answered for every link that the client's flows can cross.
   [[nodiscard]] bool may_claim(const IpAddress& client, Instant now) const;
+  // The tap does not answer in time, and its warden is to be asked in its place.
+  [[nodiscard]] static bool has_stand_in(const Tap& tap, Instant now);
+  // For Ping::vouched_through. A warden stands in only once most relays doubt the tap, so half of
+  // them can vouch for it when the warden is gone. `is_whole` says that no flow of an earlier run
+  // of this shard can still be alive.
+  [[nodiscard]] static bool vouches_for(const Tap& tap, bool is_whole);
   // One that is not listed, and so is null, counts as silent.
   [[nodiscard]] bool is_silent(const Tap* tap, Instant now) const {
     return tap == nullptr || (!tap->is_live(now) && !has_just_woken(now));

@@ -37,6 +37,8 @@ struct Tap : Membership {
   QueueMeter packets;
   LengthTrial long_datagrams;
   TapClock clock;
+  // When its last pong was sent, on its own clock.
+  Instant ponged_at;
   // Its last reading.
   Duration round_trip{};
   Duration clock_ahead{};

@@ -33,6 +33,9 @@ inline Verdict dispatch(Exchange exchange) {
   if (header.kind == Kind::kPing) {
     to_boot = exchange.request<backplane::Ping>().boot;
     answer_ping(exchange, fresh);
+  } else if (header.kind == Kind::kWardenPing) {
+    to_boot = exchange.request<backplane::WardenPing>().boot;
+    answer_warden(exchange, fresh);
   } else if (!fresh) {
     exchange.scratch.counters.add(Count::kReplayed);
     return Verdict::kDrop;

@@ -32,6 +32,8 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.accepting = ping.accepting != 0 && ping.unheard == 0;
     from.lossy = ping.lossy != 0;
     from.relays = ping.relays;
+    from.named_warden = ping.warden;
+    from.vouched_through = ping.vouched_through;
     raw::fence();
     from.caught_up = ping.caught_up;
     raw::fence();
@@ -64,6 +66,27 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
   pong.has_served = shared.has_served;
+}
+
+inline void answer_warden(Exchange& exchange, bool fresh) {
+  Shared& shared = exchange.host.shared;
+  Peer& from = exchange.peer();
+  const auto& ping = exchange.request<backplane::WardenPing>();
+  if (fresh) {
+    from.channel.learn(ping.boot, ping.floor);
+    from.vouched_through = ping.vouched_through;
+    if (ping.recall != 0) {
+      shared.recall = ping.recall;
+    }
+  }
+  const Instant echo = exchange.scratch.header.time;
+  auto& pong = exchange.reply<backplane::WardenPong>();
+  pong.boot = shared.self.boot;
+  pong.floor = from.channel.floor();
+  pong.echo = echo;
+  pong.recalled = raw::peek(shared.recalled);
+  raw::fence();
+  pong.holds_back = !raw::peek(shared.ready);
 }
 
 inline void hear_pong(Exchange& exchange) {

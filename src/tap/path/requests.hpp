@@ -239,7 +239,7 @@ inline bool answer_claim(Exchange& exchange, Entry* entry) {
 inline void hear_restore_reply(Exchange& exchange, Entry& entry) {
   const Status status = exchange.request<backplane::Reply>().status;
   if (status != Status::kFull) {
-    entry.restored_to = exchange.peer().channel.boot;
+    entry.restored_to = exchange.peer().mark();
   }
   if (status == Status::kUnknown && entry.gate == exchange.peer().id.node) {
     close_owned(entry, raw::peek(entry.state_word));

@@ -5,12 +5,12 @@
 #include "tap/path/entry.hpp"
 #include "tap/path/hole_tables.hpp"
 #include "tap/path/recent.hpp"
-#include "wire/backplane/channel.hpp"
+#include "wire/backplane/warden.hpp"
 
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 49;
+inline constexpr uint32_t kLayoutVersion = 50;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -36,6 +36,7 @@ struct alignas(64) Peer {
   uint16_t port = 0;
   bool listed = false;
   bool is_tap = false;
+  bool is_warden = false;
   // A shard of the relays that are dealt to this tap's route group.
   bool is_dealt = false;
   // A tap that some of our clients can cross, and one that all of them can.
@@ -43,6 +44,8 @@ struct alignas(64) Peer {
   bool covers = false;
   // A tap that was listed while we ran, until the data path has heard it.
   bool is_newcomer = false;
+  // The id of a tap's warden, or 0.
+  uint16_t warden = 0;
   uint32_t roster_part = 0;
   // What `heard` was when Liveness found the relay gone.
   Instant gone_after;
@@ -65,6 +68,7 @@ struct alignas(64) Peer {
   uint8_t last_shard = 0;
   uint32_t roster = 0;
   uint16_t relays = 0;
+  uint16_t named_warden = 0;
   uint32_t generation = 0;
   // One more than the index of its Queue, or 0.
   uint32_t queue = 0;
@@ -73,6 +77,7 @@ struct alignas(64) Peer {
   Instant heard;
   Duration patience{};  // within which it meant to speak again
   uint64_t caught_up = 0;
+  Instant vouched_through;
   // When a tap's last pong came, and when another tap last heard a shard.
   Instant answered;
   Instant heard_elsewhere;
@@ -92,6 +97,8 @@ struct alignas(64) Peer {
   }
   // Live and not stalled, so fit for new work.
   [[nodiscard]] bool is_prompt(Instant now) const { return is_live(now) && now - heard < patience; }
+  // A tap's. It changes whenever that tap must be told of all flows again.
+  [[nodiscard]] uint64_t mark() const { return channel.boot + generation; }
   [[nodiscard]] bool has_roster(uint32_t ours) const { return raw::peek(roster) == ours; }
   [[nodiscard]] Endpoint endpoint() const {
     return {IpAddress::from_bytes(backplane::bytes_of(address)), port};
@@ -216,9 +223,14 @@ struct Shared {
   uint32_t roster = 0;
   uint32_t roster_part = 0;
   uint16_t relays_digest = 0;
-  // Rises when the tap is given other clients. It has caught up under the second.
+  // Rises when the tap is given other clients, or is recalled. It has caught up under the second.
   uint32_t generation = 0;
   uint32_t informed_generation = 0;
+  // Our warden's id, or 0. The data path notes its latest recall, and the daemon the last that it
+  // has obeyed.
+  uint16_t warden = 0;
+  uint64_t recall = 0;
+  uint64_t recalled = 0;
 
   uint32_t checkers = 0;
   // A checker sets its flag before it sleeps. Whoever next copies it a hello clears it, and wakes

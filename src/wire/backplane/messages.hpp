@@ -95,6 +95,14 @@ enum class Kind : uint8_t {
   kHearsay,
   kHearsayReply,  // Hearsay
   kGateLink,      // `number` is the gate's id. It has no answer.
+
+  // To and from a warden (warden.hpp).
+  kReport = 56,
+  kBriefing,
+  kStandIn,
+  kStandInReply,  // StandIn
+  kWardenPing,
+  kWardenPong,
 };
 
 // Whether a tap doubts that an owned flow lives. Own reassures it.
@@ -192,7 +200,12 @@ struct Ping {
   uint16_t roster = 0;  // its low half (config/route_groups.hpp)
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
-  ByteArray<20> unused{};
+  // From a shard: until the receiver's clock read this, no warden had answered in its place without
+  // recalling it since. Zero if the shard cannot tell.
+  Instant vouched_through;
+  // From a tap: its warden's id, or 0.
+  uint16_t warden = 0;
+  ByteArray<10> unused{};
   uint16_t roster_high = 0;
   // From a shard: a digest of the relays that it lists.
   uint16_t relays = 0;

@@ -20,6 +20,16 @@ void for_each_message(ByteView datagram, Handle handle) {
   }
 }
 
+// Nothing unless the datagram is one whole message, which is not checked further.
+inline std::optional<Message> only_message(ByteView datagram) {
+  if (datagram.size() < kHeaderSize || datagram.size() > kMaxDatagram) {
+    return std::nullopt;
+  }
+  Message message{.body = datagram.subspan(kHeaderSize)};
+  std::memcpy(&message.header, datagram.data(), kHeaderSize);
+  return message.header.size == message.body.size() ? std::optional(message) : std::nullopt;
+}
+
 // A tap holds packets of up to this size. Room for longer ones would cost more than it saves.
 inline constexpr size_t kLongestHeld = 512;
 

@@ -1,0 +1,3 @@
+if(REFRACT_STATION)
+  refract_library(warden refract_config)
+endif()
