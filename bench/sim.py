@@ -14,6 +14,8 @@ Counts = dict[str, int]
 CORE_FAULTS = ("kill-relay,pause-relay,cut-relay,kill-tap,pause-tap,cut-tap,wipe-tap,power-tap,"
                "long-cut-tap,reroute,freeze,reset,alter")
 TIMING_FAULTS = f"{CORE_FAULTS},cut-pair,change-fleet,unplug-tap,slow-tap,stop-relay,stop-tap"
+WARDEN_FAULTS = ("long-cut-tap,power-tap,slow-tap,unplug-tap,wipe-tap,cut-tap,kill-relay,reroute,"
+                 "kill-warden,pause-warden,cut-warden,kill-hook,take-back,drain-tap")
 
 
 def simulate(*arguments: object, program: Path = BIN / "refract-sim",
@@ -64,7 +66,7 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
 
 def main() -> bool:
     arguments = parser(__doc__)
-    arguments.add_argument("--minutes", type=int, default=1, help="for each of six campaigns")
+    arguments.add_argument("--minutes", type=int, default=1, help="for each of seven campaigns")
     arguments.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments.add_argument("--handoffs", type=int, default=2_000_000,
                            help="the fewest that pass")
@@ -76,7 +78,10 @@ def main() -> bool:
                  "13 kinds, overlapping": simulate(*common, "--faults", CORE_FAULTS),
                  "slow taps and clocks": simulate(*common, "--faults", TIMING_FAULTS,
                                                   "--drift", 0.0002),
-                 "recovery": simulate(*common, "--faults", TIMING_FAULTS, "--recover")}
+                 "recovery": simulate(*common, "--faults", TIMING_FAULTS, "--recover"),
+                 "wardens": simulate(*common, "--wardens", "--faults", WARDEN_FAULTS, "--busy", 20,
+                                     "--fault-gap", 700, "--router-delay", 300,
+                                     "--router-gap", 10_000)}
     handoffs = sum(counts.get("handoffs", 0) for counts in campaigns.values())
     return report("sim", options.seed, [
         *(figure for title, counts in campaigns.items() for figure in figures_of(title, counts)),

@@ -52,6 +52,7 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--users", scenario.users)->check(CLI::Range(0, 1'000'000));
   app.add_option("--decoys", scenario.decoys)->check(CLI::Range(2, 64));
   app.add_option("--groups", scenario.groups, "Route groups")->check(CLI::Range(1U, kMostGroups));
+  app.add_flag("--wardens", scenario.wardens, "Each route group has one, which may drain links");
   app.add_option("--handshakes", scenario.handshakes, "Ordinary ones a second, over all links");
   app.add_option("--busy", options.busy, "Virtual seconds of streams and faults");
   app.add_option("--quiet", options.quiet, "Virtual seconds in which all must then end");
@@ -111,8 +112,9 @@ Scenario scenario_of(const Options& options) {
   scenario.router = {options.router_delay * 1ms, options.router_gap * 1ms};
   for (size_t i = 0; i < kFaultNames.size(); ++i) {
     const auto fault = static_cast<Fault>(i);
-    if (options.faults.empty() ? fault < Fault::kSlowTap
-                               : std::ranges::count(options.faults, kFaultNames[i]) > 0) {
+    if (options.faults.empty()
+            ? fault < Fault::kSlowTap || (scenario.wardens && fault >= Fault::kKillWarden)
+            : std::ranges::count(options.faults, kFaultNames[i]) > 0) {
       scenario.faults.push_back(fault);
     }
     scenario.outage = options.outage == kFaultNames[i] ? fault : scenario.outage;
@@ -130,6 +132,9 @@ Scenario scenario_of(const Options& options) {
     if (options.gathers > options.busy) {
       throw Error("a crowd must gather within the busy seconds");
     }
+  }
+  if (scenario.wardens && scenario.taps < 2 * scenario.groups) {
+    throw Error("a warden needs two taps");
   }
   if (scenario.groups > scenario.taps) {
     throw Error("there are more route groups than taps");

@@ -6,6 +6,7 @@
 #include "sim/world/playback.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
+#include "sim/world/warden_node.hpp"
 #include "wire/backplane/priority.hpp"
 #include "wire/backplane/unpack.hpp"
 
@@ -187,8 +188,10 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
 
   const size_t number = number_of(to.address) - 1;
   const size_t taps = world_.taps.size();
-  Node& receiver =
-      number < taps ? static_cast<Node&>(*world_.taps[number]) : *world_.relays.at(number - taps);
+  const size_t others = taps + world_.relays.size();
+  Node& receiver = number < taps     ? static_cast<Node&>(*world_.taps[number])
+                   : number < others ? static_cast<Node&>(*world_.relays[number - taps])
+                                     : *world_.wardens.at(number - others);
   const auto meets_cut = [this, &from, &receiver, connections] {
     if (!is_severed(from, receiver)) {
       return false;
@@ -285,7 +288,13 @@ std::string name_of(Kind kind) {
                                                   {Kind::kMeasured, "Measured"},
                                                   {Kind::kHearsay, "Hearsay"},
                                                   {Kind::kHearsayReply, "HearsayReply"},
-                                                  {Kind::kGateLink, "GateLink"}};
+                                                  {Kind::kGateLink, "GateLink"},
+                                                  {Kind::kReport, "Report"},
+                                                  {Kind::kBriefing, "Briefing"},
+                                                  {Kind::kStandIn, "StandIn"},
+                                                  {Kind::kStandInReply, "StandInReply"},
+                                                  {Kind::kWardenPing, "WardenPing"},
+                                                  {Kind::kWardenPong, "WardenPong"}};
   const auto found = kNames.find(kind);
   return found != kNames.end() ? found->second : std::to_string(static_cast<int>(kind));
 }

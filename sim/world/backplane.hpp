@@ -7,7 +7,7 @@
 
 namespace refract::sim {
 
-// A tap or a relay, as the backplane sees it. Each has a clock of its own (rule 12).
+// A tap, a relay or a warden, as the backplane sees it. Each has a clock of its own (rule 12).
 class Node {
  public:
   explicit Node(World& world);

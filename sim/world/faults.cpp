@@ -5,6 +5,7 @@
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
+#include "sim/world/warden_node.hpp"
 
 namespace refract::sim {
 namespace {
@@ -129,7 +130,32 @@ void Faults::strike(const Strike& what, Connection& connection) {
       ++flows_to_alter_;
       return;
     default:
-      return strike_relay(what, lasting);
+      return fault >= Fault::kKillWarden ? strike_warden(what, lasting)
+                                         : strike_relay(what, lasting);
+  }
+}
+
+void Faults::strike_warden(const Strike& what, Duration lasting) {
+  WardenNode* warden = world_.warden_of(what.tap);
+  if (warden == nullptr) {
+    return;
+  }
+  switch (what.fault) {
+    case Fault::kKillWarden:
+      return warden->kill(lasting);
+    case Fault::kPauseWarden:
+      return warden->pause(lasting);
+    case Fault::kCutWarden:
+      return warden->cut(lasting, ways_of(what));
+    case Fault::kKillHook:
+      return warden->lose_hook(lasting);
+    case Fault::kTakeBack:
+      return warden->hook().take_back();
+    default:
+      if (world_.now() >= outage_until_) {
+        outage_until_ = world_.now() + lasting;
+        operator_.drain(what.tap, lasting);
+      }
   }
 }
 

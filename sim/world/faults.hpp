@@ -35,6 +35,7 @@ class Faults {
   Ways ways_of(const Strike& what);
   void strike_for_long(const Strike& what, TapNode& tap);
   void strike_relay(const Strike& what, Duration lasting);
+  void strike_warden(const Strike& what, Duration lasting);
   void cut_pair(const Strike& what);
   void follow_parting();
   void change_fleet(const Strike& what, Duration lasting);

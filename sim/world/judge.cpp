@@ -260,7 +260,9 @@ void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment) {
     connection.decoy_end = std::max(connection.decoy_end.value_or(segment.end()), segment.end());
     return;
   }
-  if (!connection.forgotten) {
+  if (connection.was_bypassed) {
+    count("counted apart: untapped-route, decoys' packets");
+  } else if (!connection.forgotten) {
     violation("P1 the decoy was heard after the handoff", connection);
   } else if (connection.all_forgot) {
     violation("P1 the decoy was heard under all-forgot", connection);
@@ -401,7 +403,7 @@ void Judge::count_marks_of_loss(const Connection& connection) {
 
 void Judge::ended(Connection& connection, const Socket& socket) {
   count_marks_of_loss(connection);
-  if (socket.contradicted()) {
+  if (socket.contradicted() && !connection.was_bypassed) {
     violation("P1 two senders gave different bytes for one sequence number", connection);
   }
   const bool refracted = connection.handed_off != kNever;

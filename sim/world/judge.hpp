@@ -117,6 +117,8 @@ struct Connection {
   Censor censor = Censor::kNone;
   // The censor has dropped or changed a packet on its ports during its life.
   bool struck = false;
+  // Or it has crossed a link that the carrier had taken back from a warden.
+  bool was_bypassed = false;
   // A tap that lost power was its gate, or was not ready when a packet came. It may then stall or
   // break as on any link that is down, but the decoy must stay silenced.
   bool gate_lost_power = false;

@@ -6,6 +6,7 @@
 #include "sim/world/playback.hpp"
 #include "sim/world/tap_node.hpp"
 #include "sim/world/user.hpp"
+#include "sim/world/warden_node.hpp"
 #include "tls/protocol.hpp"
 
 namespace refract::sim {
@@ -51,7 +52,7 @@ unsigned Network::draw_tap(unsigned user) {
   const unsigned group = user % groups;
   const unsigned taps = (world_.scenario.taps - group + groups - 1) / groups;
   unsigned place = world_.dice.below(taps <= 3 ? taps : 1 + world_.dice.below(taps));
-  for (unsigned tries = 1; tries < taps && closed_.contains(group + groups * place); ++tries) {
+  for (unsigned tries = 1; tries < taps && is_closed(group + groups * place); ++tries) {
     place = (place + 1) % taps;
   }
   return group + groups * place;
@@ -102,8 +103,17 @@ void Network::avoid(unsigned tap) {
   }
 }
 
-void Network::close(unsigned tap) {
-  closed_.insert(tap);
+void Network::close(unsigned tap, Closer by) {
+  closed_.emplace(tap, by);
+  if (WardenNode* warden = world_.warden_of(tap)) {
+    bool has_link = false;
+    for (unsigned other = 0; other < world_.scenario.taps; ++other) {
+      has_link |= may_route(tap, other);
+    }
+    if (!has_link) {
+      warden->hook().take_back();
+    }
+  }
   for (Route& route : routes_) {
     for (auto* taps : {&route.up, &route.down}) {
       if (taps->size() > 1) {
@@ -114,8 +124,8 @@ void Network::close(unsigned tap) {
   avoid(tap);
 }
 
-void Network::open(unsigned tap) {
-  closed_.erase(tap);
+void Network::open(unsigned tap, Closer by) {
+  closed_.erase({tap, by});
   reroute_everyone();
 }
 

@@ -8,6 +8,9 @@
 
 namespace refract::sim {
 
+// Who keeps a link closed: a warden's hook, or the operator or a router by itself.
+enum class Closer : uint8_t { kHook, kOther };
+
 // The links between users and decoys, the taps that each pair's packets cross, and the censor.
 class Network {
  public:
@@ -24,11 +27,18 @@ class Network {
   void reroute_all(const Route& route) { std::ranges::fill(routes_, route); }
   // Moves every route that can be moved off a tap.
   void avoid(unsigned tap);
-  // No route crosses this tap until it is opened, and its group must have another.
-  void close(unsigned tap);
-  void open(unsigned tap);
+  // No route crosses this tap until it is opened, and its group must have another. If a hook
+  // holds all of those, it takes them back.
+  void close(unsigned tap, Closer by = Closer::kOther);
+  void open(unsigned tap, Closer by = Closer::kOther);
+  [[nodiscard]] bool is_closed(unsigned tap, Closer by) const {
+    return closed_.contains({tap, by});
+  }
+  [[nodiscard]] bool is_closed(unsigned tap) const {
+    return is_closed(tap, Closer::kHook) || is_closed(tap, Closer::kOther);
+  }
   [[nodiscard]] bool may_route(unsigned user, unsigned tap) const {
-    return tap % world_.scenario.groups == user % world_.scenario.groups && !closed_.contains(tap);
+    return tap % world_.scenario.groups == user % world_.scenario.groups && !is_closed(tap);
   }
   [[nodiscard]] Duration queue_back(unsigned decoy) const {
     return decoy_paths_[decoy].down.others.wait_at(world_.now());
@@ -56,7 +66,7 @@ class Network {
   std::vector<Path> decoy_paths_;
   // By user, then decoy.
   std::vector<Route> routes_;
-  std::set<unsigned> closed_;
+  std::set<std::pair<unsigned, Closer>> closed_;
 };
 
 }  // namespace refract::sim

@@ -2,6 +2,7 @@
 
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
+#include "sim/world/warden_node.hpp"
 
 namespace refract::sim {
 
@@ -16,6 +17,15 @@ void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const T
     edited.clients = {{user_address(0, kMostGroups)}};
     insist(&Router::close, tap, [=, this] { edit_for(tap, edited, lasting, then); });
   }
+}
+
+void Operator::drain(unsigned tap, Duration lasting) {
+  const auto set = [this, tap](bool draining) {
+    world_.station.fleet.taps[tap].draining = draining;
+    deliver();
+  };
+  set(true);
+  world_.timeline.after(lasting, [set] { set(false); });
 }
 
 void Operator::edit_for(unsigned tap, const config::Tap& edited, Duration lasting,
@@ -53,6 +63,7 @@ void Operator::deliver() {
   };
   std::ranges::for_each(world_.taps, send);
   std::ranges::for_each(world_.relays, send);
+  std::ranges::for_each(world_.wardens, send);
 }
 
 void Operator::wait_for(const std::function<bool()>& holds, const Then& then) {

@@ -13,6 +13,8 @@ class Operator {
 
   // For a while the tap only observes, or has other clients and so is out of its group.
   void change_tap(unsigned tap, bool observes, Duration lasting, const Then& then);
+  // The tap's warden moves its routes.
+  void drain(unsigned tap, Duration lasting);
 
  private:
   using Order = void (Router::*)(unsigned tap, const Router::Answer& answer);

@@ -64,6 +64,9 @@ void Router::restart(Duration lasting) {
     if (world_.scenario.plant == Plant::kForgetfulRouter) {
       for (unsigned tap = 0; tap < world_.scenario.taps; ++tap) {
         world_.network->open(tap);
+        if (world_.network->is_closed(tap, Closer::kHook)) {
+          world_.network->open(tap, Closer::kHook);
+        }
       }
     }
     world_.network->reroute_everyone();

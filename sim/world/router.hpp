@@ -19,10 +19,10 @@ class Router {
   // Its route group must have another link.
   void close(unsigned tap, const Answer& answer);
   void open(unsigned tap, const Answer& answer);
+  void order(const Timeline::Action& effect, const Answer& answer);
   void restart(Duration lasting);
 
  private:
-  void order(const Timeline::Action& effect, const Answer& answer);
   void plan_restart();
 
   World& world_;

@@ -38,12 +38,23 @@ enum class Fault : uint8_t {
   // The whole machine is paused, and its clock with it. A tap's link is dark meanwhile.
   kStopRelay,
   kStopTap,
+  // These strike the warden of the tap's route group, if there is one.
+  kKillWarden,
+  kPauseWarden,
+  kCutWarden,
+  kKillHook,
+  // The carrier opens every link that the warden holds closed.
+  kTakeBack,
+  // The operator drains the tap, and resumes it.
+  kDrainTap,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"kill-relay", "pause-relay", "cut-relay", "kill-tap", "pause-tap", "cut-tap", "wipe-tap",
-     "power-tap", "long-cut-tap", "reroute", "freeze", "reset", "alter", "cut-pair", "change-fleet",
-     "unplug-tap", "slow-tap", "stop-relay", "stop-tap"});
+    {"kill-relay",   "pause-relay", "cut-relay",  "kill-tap",     "pause-tap",
+     "cut-tap",      "wipe-tap",    "power-tap",  "long-cut-tap", "reroute",
+     "freeze",       "reset",       "alter",      "cut-pair",     "change-fleet",
+     "unplug-tap",   "slow-tap",    "stop-relay", "stop-tap",     "kill-warden",
+     "pause-warden", "cut-warden",  "kill-hook",  "take-back",    "drain-tap"});
 
 // What a cut loses: all that a node sends, all that is sent to it, or both. Of a pair, the tap's.
 enum class Ways : uint8_t { kInward, kOutward, kBoth };
@@ -112,6 +123,21 @@ enum class Plant : uint8_t {
   kHastyRouter,
   // It opens every link when it restarts.
   kForgetfulRouter,
+  // The hook repeats an order to open seconds later.
+  kDisorderlyHook,
+  // It takes a link back, and goes on calling it closed.
+  kSilentTakeBack,
+  // It calls a link that it has taken back open.
+  kCoyHook,
+  // It tells a warden that has restarted that every link is open.
+  kForgetfulHook,
+  // The warden recalls no tap, or does so while it still answers in its place.
+  kNoRecall,
+  kEarlyRecall,
+  // It vouches for a tap whose link is closed.
+  kFalseVouch,
+  // It does not tell the relays to doubt that tap.
+  kUntoldRelays,
 };
 
 // Taps start empty, and take this long to find their peers.
@@ -165,6 +191,8 @@ struct Scenario {
   unsigned decoys = 4;
   // The taps are split into this many route groups, each with its own client prefix.
   unsigned groups = 1;
+  // Each group has a warden that may drain links.
+  bool wardens = false;
   // The most by which a node's clock runs fast or slow, as a share.
   double drift = 0;
   // For how long users start streams and faults strike, and how long everything then has to end.

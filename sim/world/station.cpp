@@ -23,9 +23,7 @@ std::vector<Prefix> prefixes_of(unsigned group) {
 }
 
 config::Node node(std::string name, unsigned id) {
-  return {.name = std::move(name),
-          .id = static_cast<uint16_t>(id),
-          .address = numbered("10.0.0.0", id)};
+  return {.name = std::move(name), .id = static_cast<uint16_t>(id), .address = node_address(id)};
 }
 
 // Small visits, so that a second of computing holds many handoffs.
@@ -77,6 +75,8 @@ IpAddress decoy_address(unsigned decoy, bool v4) {
   return numbered(v4 ? "198.0.0.0" : "2001:db8:d::", decoy);
 }
 
+IpAddress node_address(unsigned id) { return numbered("10.0.0.0", id); }
+
 IpAddress origin_address(unsigned stream) { return numbered("2001:db8:b::", stream); }
 
 unsigned number_of(const IpAddress& address) {
@@ -120,6 +120,14 @@ Station::Station(const Scenario& scenario) {
       relay.max_tunnels = config::Relay{}.max_tunnels;
     }
     fleet.relays.push_back(relay);
+  }
+  for (unsigned group = 0; scenario.wardens && group < scenario.groups; ++group) {
+    config::Warden& warden = fleet.wardens.emplace_back(config::Warden{
+        node(fmt::format("warden{}", group), 1 + scenario.taps + scenario.relays + group)});
+    for (unsigned i = group; i < scenario.taps; i += scenario.groups) {
+      warden.taps.push_back(fleet.taps[i].name);
+      fleet.taps[i].second_way = true;
+    }
   }
   for (unsigned i = 0; i < scenario.decoys; ++i) {
     const std::string host = fmt::format("decoy{}.example", i);

@@ -14,6 +14,7 @@ inline constexpr WallTime kWallStart{1'800'000'000s};
 // Every address ends in its host's number. A quarter of the users have IPv6.
 IpAddress user_address(unsigned user, unsigned group);
 IpAddress decoy_address(unsigned decoy, bool v4);
+IpAddress node_address(unsigned id);
 // A stream's destination names the stream.
 IpAddress origin_address(unsigned stream);
 unsigned number_of(const IpAddress& address);

@@ -5,6 +5,7 @@
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
+#include "sim/world/warden_node.hpp"
 #include "tap/path/tables.hpp"
 
 namespace refract::sim {
@@ -57,7 +58,7 @@ void TapNode::boot() {
 bool TapNode::has_caught_up() const { return core_ && core_->tables().shared->ready; }
 
 bool TapNode::would_pass(const Connection& connection) const {
-  if (!is_ready() ||
+  if (!is_ready() || was_taken_back_under(connection) ||
       !world_.network->may_route(number_of(connection.id.key.client.address), number_)) {
     return false;
   }
@@ -67,6 +68,23 @@ bool TapNode::would_pass(const Connection& connection) const {
                  local_now());
   return !holds(find_entry(host, connection.id, hash_of(host, connection.id)), connection.id,
                 local_now());
+}
+
+// It ends when the tap is recalled, and nobody may vouch for the tap until then.
+bool TapNode::was_taken_back_under(const Connection& connection) const {
+  WardenNode* warden = world_.warden_of(number_);
+  return warden != nullptr && warden->hook().exposes(connection, number_) &&
+         !warden->vouches_for(number_);
+}
+
+void TapNode::judge_entries() const {
+  for (Connection& connection : world_.judge.connections()) {
+    if (connection.grant_used && !connection.was_bypassed &&
+        connection.handed_off > world_.now() - backplane::kLinger &&
+        &world_.judge.newest(connection.id.key) == &connection && would_pass(connection)) {
+      world_.judge.violation("P1 a tap had no entry after the handoff", connection);
+    }
+  }
 }
 
 bool TapNode::has_link() const {
@@ -90,6 +108,9 @@ void TapNode::handle_packet(Side from, ByteView packet) {
     return note_loss();
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
+  if (connection != nullptr && connection->tagged && was_taken_back_under(*connection)) {
+    connection->was_bypassed = connection->struck = true;
+  }
 
   const std::pair unchanged{onward, to_bytes(packet)};
   const Plant plant = connection != nullptr ? world_.scenario.plant : Plant::kNone;

@@ -21,6 +21,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void reload();
   [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->ready(); }
+  [[nodiscard]] bool has_link() const;
   [[nodiscard]] const tap::Tables& tables() const { return core_->tables(); }
 
   // The daemon's faults. Forwarding goes on.
@@ -34,6 +35,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   // Called often. A tap is settled once it is ready, or has been convicted for not being.
   void judge_readiness();
   [[nodiscard]] bool is_settled() const { return is_ready() || overdue_; }
+  // Whether or not a route comes to show it, a tap that a flow may cross must know of its handoff.
+  void judge_entries() const;
 
   void list_silenced(absl::flat_hash_set<const Connection*>& connections) const;
   // It has been on the backplane for a while.
@@ -46,9 +49,10 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void frame(Side toward, ByteView frame) override;
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
-  [[nodiscard]] bool has_link() const;
   // By its tables alone, whatever the routes.
   [[nodiscard]] bool would_pass(const Connection& connection) const;
+  // Clause untapped-route.
+  [[nodiscard]] bool was_taken_back_under(const Connection& connection) const;
   void note_client(Connection& connection, const tcp::Segment& segment);
   void note_held(const Connection& connection);
   void note_arrival(const backplane::Message& message);

@@ -14,6 +14,7 @@
 #include "sim/world/router.hpp"
 #include "sim/world/tap_node.hpp"
 #include "sim/world/user.hpp"
+#include "sim/world/warden_node.hpp"
 
 namespace refract::sim {
 namespace {
@@ -28,24 +29,19 @@ void populate(std::vector<std::unique_ptr<Part>>& parts, World& world, unsigned 
   }
 }
 
-void step(World& world, Instant limit = kNever) {
-  world.timeline.run_until(std::min(world.now() + 100ms, limit));
-  std::ranges::for_each(world.taps, &TapNode::judge_readiness);
-}
-
 // Once every user is done, nothing is left to learn but whether a decoy's timers outlast a tap's,
 // and whether every tap gets ready.
 void run(World& world) {
   const Instant quiet_from = Timeline::kStart + world.scenario.busy;
   const Instant end = quiet_from + world.scenario.quiet;
   while (world.now() < quiet_from) {
-    step(world, quiet_from);
+    world.step(quiet_from);
   }
   while (world.playback->goes_on()) {
-    step(world);
+    world.step();
   }
   while (world.now() < end && !world.origin->all_ended()) {
-    step(world);
+    world.step();
   }
   for (const auto& user : world.users) {
     user->go_offline();
@@ -54,10 +50,10 @@ void run(World& world) {
   const auto idle = [](const auto& part) { return part->idle(); };
   while (world.now() < last && world.scenario.quiet > 0s &&
          !(std::ranges::all_of(world.users, idle) && std::ranges::all_of(world.decoys, idle))) {
-    step(world);
+    world.step();
   }
   while (world.scenario.quiet > 0s && !std::ranges::all_of(world.taps, &TapNode::is_settled)) {
-    step(world);
+    world.step();
   }
 }
 
@@ -70,6 +66,7 @@ World::World(const Scenario& planned) : scenario(planned) {
   origin = std::make_unique<Origin>(*this);
   populate(taps, *this, scenario.taps);
   populate(relays, *this, scenario.relays);
+  populate(wardens, *this, station.fleet.wardens.size());
   populate(decoys, *this, scenario.decoys);
   populate(users, *this, scenario.users);
   faults = std::make_unique<Faults>(*this);
@@ -78,6 +75,14 @@ World::World(const Scenario& planned) : scenario(planned) {
 }
 
 World::~World() = default;
+
+void World::step(Instant limit) {
+  timeline.run_until(std::min(now() + 100ms, limit));
+  std::ranges::for_each(taps, &TapNode::judge_readiness);
+  if (scenario.wardens) {
+    std::ranges::for_each(taps, &TapNode::judge_entries);
+  }
+}
 
 tcp::Seq World::initial_seq(const Endpoint& local, const Endpoint& remote) const {
   const uint64_t ports = uint64_t{local.port} << 48 | uint64_t{remote.port} << 32 |

@@ -19,6 +19,7 @@ class RelayNode;
 class Router;
 class TapNode;
 class User;
+class WardenNode;
 
 // Everything in one run. Its parts reach each other through it.
 struct World {
@@ -33,6 +34,13 @@ struct World {
   [[nodiscard]] bool busy() const { return now() < Timeline::kStart + scenario.busy; }
   // RFC 6528, as Linux does it: a step every 64 ns, from a start that depends on the ports.
   [[nodiscard]] tcp::Seq initial_seq(const Endpoint& local, const Endpoint& remote) const;
+
+  // Null if the scenario has none.
+  [[nodiscard]] WardenNode* warden_of(unsigned tap) const {
+    return wardens.empty() ? nullptr : wardens[tap % scenario.groups].get();
+  }
+  // Lets a moment pass, but not beyond `limit`, and judges the taps.
+  void step(Instant limit = kNever);
 
   // Finds the flows that nobody remembers, after a node has lost its memory.
   void note_lost_memory();
@@ -56,6 +64,7 @@ struct World {
   std::unique_ptr<Origin> origin;
   std::vector<std::unique_ptr<TapNode>> taps;
   std::vector<std::unique_ptr<RelayNode>> relays;
+  std::vector<std::unique_ptr<WardenNode>> wardens;
   std::vector<std::unique_ptr<Decoy>> decoys;
   std::vector<std::unique_ptr<User>> users;
   std::unique_ptr<Faults> faults;

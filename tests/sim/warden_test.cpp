@@ -1,0 +1,284 @@
+// A whole fleet with a warden. Each story ends well, and badly once a safeguard is left out.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/world/faults.hpp"
+#include "sim/world/network.hpp"
+#include "sim/world/relay_node.hpp"
+#include "sim/world/router.hpp"
+#include "sim/world/tap_node.hpp"
+#include "sim/world/warden_node.hpp"
+
+namespace refract::sim {
+namespace {
+
+using enum Fault;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Routing = warden::LinkStatus::Routing;
+
+// The first tap is the one that is lost.
+struct Stage {
+  explicit Stage(const Scenario& planned) : scenario(planned) { wait(2s); }
+
+  static Scenario with(Plant plant = Plant::kNone, unsigned taps = 3) {
+    return {.taps = taps,
+            .users = 3,
+            .wardens = true,
+            .busy = 30s,
+            .faults = {kReroute},
+            .fault_gap = 1h,
+            .loss = 0,
+            .plant = plant};
+  }
+
+  void wait(Duration span) {
+    for (const Instant end = world.now() + span; world.now() < end;) {
+      world.step(end);
+    }
+  }
+  template <typename Condition>
+  bool within(Duration span, Condition holds) {
+    for (const Instant end = world.now() + span; world.now() < end && !holds();) {
+      wait(10ms);
+    }
+    return holds();
+  }
+  bool is_soon(Routing routing, Duration span = 3s, unsigned tap = 0) {
+    return within(span, [&] { return warden().hook().routing(tap) == routing; });
+  }
+  // Of a flow that begins from now on, and whose relay has yet to let go of it.
+  bool has_handoff_within(Duration span) {
+    return within(span, [this, since = world.now()] {
+      return std::ranges::any_of(world.judge.connections(), [&](const Connection& each) {
+        return each.started > since && each.grant_used && !each.released;
+      });
+    });
+  }
+
+  void strike(Fault fault, Duration lasting = 1h, unsigned node = 0) {
+    world.faults->strike({fault, node, node, lasting, Ways::kBoth}, world.judge.connections()[0]);
+  }
+  void heal(unsigned tap = 0) { world.taps[tap]->mute_until = world.taps[tap]->deaf_until = {}; }
+  // Until the tap has missed a flow.
+  void lose_tap() {
+    strike(kCutTap);
+    EXPECT_TRUE(is_soon(Routing::kClosed));
+    wait(200ms);
+    EXPECT_TRUE(has_handoff_within(10s));
+  }
+  void kill_relays() {
+    for (const auto& relay : world.relays) {
+      relay->kill(100ms);
+    }
+  }
+
+  WardenNode& warden() { return *world.wardens[0]; }
+  uint64_t count(const std::string& name) { return world.report.counts[name]; }
+
+  Scenario scenario;
+  World world{scenario};
+};
+
+TEST(Warden, HandoffsResumeBesideATapThatIsDeadCutOffOrSlow) {
+  for (const Fault fault : {kTapPowerLoss, kLongCutTap, kSlowTap}) {
+    Report report = simulate({.wardens = true, .busy = kOutageStart + 5s, .outage = fault});
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_LT(report.counts["milliseconds from the outage to a handoff"], 3000);
+    EXPECT_GT(report.counts["warden: watches answered"], 0);
+  }
+}
+
+TEST(Warden, HoldsADeadTapsLinkButDrainsNoTapWithOneWayToTheBackplane) {
+  Stage stage(Stage::with());
+  stage.world.station.fleet.taps[0].second_way = false;
+  stage.warden().reload();
+  stage.strike(kCutTap);
+  EXPECT_FALSE(stage.is_soon(Routing::kClosed));
+  stage.strike(kTapPowerLoss);
+  EXPECT_TRUE(stage.is_soon(Routing::kClosed));
+}
+
+TEST(Warden, DrainsNoSecondLink) {
+  Stage stage(Stage::with());
+  stage.lose_tap();
+  stage.strike(kCutTap, 1h, 1);
+  EXPECT_FALSE(stage.is_soon(Routing::kClosed, 3s, 1));
+  EXPECT_FALSE(stage.has_handoff_within(1s));
+}
+
+TEST(Warden, ClosesNoLinkWhenTheWholeBackplaneFails) {
+  Stage stage(Stage::with());
+  for (unsigned tap = 0; tap < 3; ++tap) {
+    stage.strike(kCutTap, 4s, tap);
+  }
+  stage.wait(6s);
+  EXPECT_EQ(stage.count("warden: links closed"), 0);
+}
+
+TEST(Warden, ClosesNoLinkThatOnlyOneRelayLacks) {
+  Stage stage(Stage::with());
+  stage.strike(kCutPair);
+  EXPECT_FALSE(stage.is_soon(Routing::kClosed));
+}
+
+TEST(Warden, WaitsLongerForATapThatFlaps) {
+  Stage stage(Stage::with());
+  for (const Duration steady : {2s, 4s, 8s}) {
+    stage.strike(kCutTap);
+    EXPECT_TRUE(stage.is_soon(Routing::kClosed));
+    stage.heal();
+    EXPECT_FALSE(stage.is_soon(Routing::kOpen, steady));
+    EXPECT_TRUE(stage.is_soon(Routing::kOpen, 2s));
+  }
+}
+
+TEST(Warden, MovesTheRoutesOfATapThatIsDrainedAndResumed) {
+  Stage stage(Stage::with());
+  stage.strike(kDrainTap, 5s);
+  EXPECT_TRUE(stage.is_soon(Routing::kClosed));
+  EXPECT_TRUE(stage.has_handoff_within(2s));
+  EXPECT_TRUE(stage.is_soon(Routing::kOpen, 10s));
+  EXPECT_THAT(stage.world.report.violations, IsEmpty());
+}
+
+TEST(Warden, WhenDeadStopsNoHandoffAndTheRelaysVouchForAWitness) {
+  Stage stage(Stage::with());
+  stage.strike(kKillWarden);
+  stage.strike(kKillRelay);
+  EXPECT_TRUE(stage.has_handoff_within(5s));
+  stage.strike(kWipeTap);
+  EXPECT_TRUE(stage.within(1s, [&] { return stage.world.taps[0]->is_ready(); }));
+  EXPECT_THAT(stage.world.report.violations, IsEmpty());
+}
+
+struct Story {
+  const char* name;
+  Plant plant;
+  unsigned taps;
+  void (*play)(Stage&);
+};
+
+// Nobody can tell the tap of the flows that it has missed.
+void tap_returns(Stage& stage) {
+  TapNode& tap = *stage.world.taps[0];
+  tap.slow_until = stage.world.now() + 4s;
+  stage.wait(4s);
+  stage.lose_tap();
+  stage.kill_relays();
+  for (const auto& other : stage.world.taps) {
+    stage.world.backplane->sever(*other, tap, kNever);
+  }
+  stage.heal();
+  stage.wait(3s);
+}
+
+void router_is_slow(Stage& stage) {
+  stage.scenario.router.latest = 10s;
+  stage.world.router->order([] {}, [](bool) {});
+  stage.strike(kCutTap);
+  EXPECT_TRUE(stage.has_handoff_within(40s));
+}
+
+void router_restarts(Stage& stage) {
+  stage.lose_tap();
+  stage.world.router->restart(10ms);
+}
+
+void tap_is_lost_again(Stage& stage) {
+  stage.lose_tap();
+  stage.heal();
+  EXPECT_TRUE(stage.is_soon(Routing::kOpen, 5s));
+  stage.lose_tap();
+  stage.wait(3s);
+}
+
+void link_is_taken_back(Stage& stage) {
+  stage.lose_tap();
+  stage.strike(kTakeBack);
+  stage.has_handoff_within(3s);
+}
+
+// No node but the first tap, which has missed flows, could be the second one's witness.
+void gate_is_wiped(Stage& stage) {
+  stage.heal();
+  stage.world.taps[1]->wipe();
+  stage.kill_relays();
+  stage.wait(1s);
+}
+
+void gate_is_wiped_beside_a_closed_link(Stage& stage) {
+  stage.lose_tap();
+  gate_is_wiped(stage);
+}
+
+void warden_restarts(Stage& stage) {
+  stage.lose_tap();
+  stage.strike(kKillWarden, 10ms);
+  stage.wait(100ms);
+  gate_is_wiped(stage);
+}
+
+void warden_restarts_after_a_taking_back(Stage& stage) {
+  stage.lose_tap();
+  stage.wait(2s);
+  stage.strike(kTakeBack);
+  stage.strike(kKillWarden, 10ms);
+  stage.wait(200ms);
+  gate_is_wiped(stage);
+}
+
+void warden_dies(Stage& stage) {
+  stage.lose_tap();
+  stage.strike(kKillWarden);
+  // The owner dies with its gate. The other relays know nothing of its flows.
+  const auto& flows = stage.world.judge.connections();
+  const auto last = std::ranges::find_if(flows.rbegin(), flows.rend(), &Connection::grant_used);
+  for (const auto& relay : stage.world.relays) {
+    if (last->keepers.contains(relay.get())) {
+      relay->kill(1h);
+    }
+  }
+  stage.world.taps[1]->wipe();
+  stage.heal();
+  stage.wait(1s);
+}
+
+const Story kStories[] = {
+    {"Recall", Plant::kNoRecall, 3, tap_returns},
+    {"StopFirst", Plant::kEarlyRecall, 3, tap_returns},
+    {"Confirmed", Plant::kHastyRouter, 3, router_is_slow},
+    {"StaysClosed", Plant::kForgetfulRouter, 3, router_restarts},
+    {"InOrder", Plant::kDisorderlyHook, 3, tap_is_lost_again},
+    {"EndsAnswers", Plant::kSilentTakeBack, 3, link_is_taken_back},
+    {"Vouched", Plant::kFalseVouch, 2, gate_is_wiped_beside_a_closed_link},
+    {"ReadsRouter", Plant::kForgetfulHook, 2, warden_restarts},
+    {"OwnsUp", Plant::kCoyHook, 2, warden_restarts_after_a_taking_back},
+    {"RelaysDoubt", Plant::kUntoldRelays, 2, warden_dies},
+};
+
+std::ostream& operator<<(std::ostream& out, const Story& story) { return out << story.name; }
+
+class Safeguard : public testing::TestWithParam<Story> {
+ protected:
+  static std::vector<std::string> violations(Plant plant) {
+    Stage stage(Stage::with(plant, GetParam().taps));
+    GetParam().play(stage);
+    stage.wait(1s);
+    return stage.world.report.violations;
+  }
+};
+
+TEST_P(Safeguard, KeepsThePromises) { EXPECT_THAT(violations(Plant::kNone), IsEmpty()); }
+
+TEST_P(Safeguard, IsNeeded) {
+  EXPECT_THAT(violations(GetParam().plant), Contains(HasSubstr("P1")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Warden, Safeguard, testing::ValuesIn(kStories),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace refract::sim
