@@ -13,7 +13,7 @@ from bench import report
 from bench.report import Figure
 from lab import bystanders, faults, routers, session, station
 from lab.network import BLOCKED_NAME
-from lab.plan import Host, Options
+from lab.plan import WARDEN_MODES, Host, Options
 from lab.promises import record, trial
 from lab.promises.history import SECOND
 from lab.promises.schedule import Fault
@@ -117,8 +117,10 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=15, help="that each fault lasts")
     parser.add_argument("--repeats", type=int, choices=range(1, 11), default=3, metavar="N")
     parser.add_argument("--persona", default=Options().persona)
+    parser.add_argument("--warden", choices=(*WARDEN_MODES, "none"), default="drains")
     arguments = parser.parse_args()
-    options = Options(taps=3, routed=True, seed=arguments.seed, persona=arguments.persona)
+    options = Options(taps=3, routed=True, seed=arguments.seed, persona=arguments.persona,
+                      warden=arguments.warden.replace("none", ""))
     outages: dict[str, list[Outage]] = {name: [] for name in arguments.faults}
     with session.running("lost-tap", options) as lab:
         with record.watching(lab), bystanders.sending(lab) as missing, _browsing(lab) as pages:

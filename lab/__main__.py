@@ -10,9 +10,9 @@ from dataclasses import fields
 from pathlib import Path
 from typing import Callable
 
-from lab import capture, demo, faults, lifecycle, page, session, status, traffic
+from lab import capture, demo, faults, hook, lifecycle, page, session, status, traffic
 from lab.errors import LabError
-from lab.plan import ROUTE_MODES, Options
+from lab.plan import ROUTE_MODES, WARDEN_MODES, Options
 from lab.runtime import Lab, lab_name
 
 Arguments = argparse.Namespace
@@ -68,6 +68,8 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     up.add_argument("--sawtooth", action="store_true", help="they grow slowly, and drain fast")
     up.add_argument("--routes", choices=ROUTE_MODES, help=f"default {usual.routes}")
     up.add_argument("--routed", action="store_true", help="two real routers choose the routes")
+    up.add_argument("--warden", choices=WARDEN_MODES,
+                    help="with --routed: it holds dead links closed, or also drains working ones")
     up.add_argument("--decoys", type=lambda text: tuple(text.split(",")), metavar="A,B",
                     help=f"default {','.join(usual.decoys)}")
     up.add_argument("--catalogue", type=int, metavar="N", help="list this many sites in all")
@@ -100,6 +102,7 @@ def _parser() -> argparse.ArgumentParser:
     command.add_argument("fault", choices=faults.FAULTS)
     command.add_argument("host")
     add("reroute", "move live routes to other taps", lambda _: faults.reroute(Lab()))
+    add("take-back", "open the links that a warden holds closed", lambda _: hook.take_back(Lab()))
     command = add("ordinary", "start or stop ordinary visits from the client hosts", _ordinary)
     command.add_argument("action", choices=("start", "stop"))
     command.add_argument("--rate", type=_positive, metavar="FLOWS_PER_S",

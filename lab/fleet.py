@@ -76,9 +76,12 @@ def _text(plan: Plan, persona: str, listed: Container[str]) -> str:
         lines += _node("[[tap]]", tap, number, client_interface=TAP_WEST, decoy_interface=TAP_EAST,
                        backplane_interface=BACKPLANE_INTERFACE, max_flows=plan.options.tap_flows,
                        clients=plan.prefixes(tap), source_filter=True)
+        lines += ["second_way = true"] * (plan.options.warden == "drains")
     for number, relay in enumerate(plan.relays, 1 + len(plan.taps)):
         lines += _node("[[relay]]", relay, number, shards=plan.options.shards)
         lines += plan.options.relay_settings
+    for warden in plan.wardens:
+        lines += _node("[[warden]]", warden, len(plan.nodes), taps=[tap.name for tap in plan.taps])
     for decoy in (site for site in plan.sites if site.name in listed):
         lines += _table("[[decoy]]", name=server_name(decoy), addresses=decoy.addresses,
                         profile=f"{decoy.name}.profile")
@@ -100,7 +103,7 @@ def create(lab: Lab, profiles: Mapping[str, Path]) -> None:
             note_passed(folder, server_name(site), *site.addresses, control="BBR")
     refractctl(lab, "bundle")
     # All nodes run from this one folder, so of `refractctl export` they need only the key.
-    for node in (*lab.plan.taps, *lab.plan.relays):
+    for node in lab.plan.nodes:
         key = folder / "keys" / f"node-{node.name}.key"
         key.touch(0o600)
         key.write_text(secrets.token_hex(32))

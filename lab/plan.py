@@ -16,6 +16,7 @@ SURVEYED_DECOYS = ("python", "postgres", "httpd", "sqlite", "ikiwiki", "gallery"
 LASTING_DECOYS = ("notebook", "chat", "desktop", "dashboard", "radio", "video", "mirror",
                   "dokuwiki", "drop")
 ROUTE_MODES = ("symmetric", "split", "mixed", "sparse", "series", "one-way", "untapped")
+WARDEN_MODES = ("holds", "drains")
 MAX_HOSTS = 250
 MAX_CATALOGUE = 5000
 # Of each kind, so many further sites have content of their own. The rest repeat theirs.
@@ -73,6 +74,10 @@ class Options:
     # routes are then not the seed's. Turn it on to work on lost taps.
     # See journal/decisions/routed-lab.md.
     routed: bool = False
+    # With the routers: a warden that "holds" dead links closed, or also "drains" those of taps that
+    # are cut off. Handoffs then resume within 3 s. Off, since it needs `routed`. Turn it on with
+    # that. See journal/decisions/warden.md.
+    warden: str = ""
     bfd_ms: int = 100  # a router gives up a link that has been silent for three times as long
     jitter: bool = True
     # What other people's traffic adds on average to a round trip between a tap and a decoy. Off,
@@ -123,6 +128,9 @@ class Options:
                             or self.here or not self.product):
             raise LabError("--routed needs the product, and one route group on one machine. Its"
                            " routers choose the routes, so it has no --routes")
+        if self.warden and (self.warden not in WARDEN_MODES or not self.routed or self.taps < 2):
+            raise LabError(f"--warden is {' or '.join(WARDEN_MODES)}, and needs --routed and two"
+                           " taps")
         if not 1 <= self.groups <= self.taps:
             raise LabError("--groups must be between 1 and the number of taps")
         if self.product and self.taps < 2 * self.groups and self.routes in ("split", "mixed",
@@ -206,6 +214,7 @@ class Plan:
         self.clients = [client_host(options.first_client + i) for i in range(options.clients)]
         self.relays = [_server(f"relay{i}", 1, i + 1, f"198.19.128.{i + 1}") for i in range(relays)]
         self.taps = [Host(f"tap{i}", backplane=f"198.19.129.{i + 1}") for i in range(taps)]
+        self.wardens = [Host("warden0", backplane="198.19.131.1")] if options.warden else []
         self.routers = [WEST, EAST] if options.routed else []
         self.operator = _server("operator", 6, 10, "198.19.130.1")
         self.abroad = _server("abroad", 2, 10)
@@ -218,11 +227,11 @@ class Plan:
     @property
     def nodes(self) -> list[Host]:
         """The station's machines, in the order of their ids in the fleet file."""
-        return [*self.taps, *self.relays]
+        return [*self.taps, *self.relays, *self.wardens]
 
     @cached_property
     def hosts(self) -> dict[str, Host]:
-        hosts = [*self.clients, self.censor, *self.routers, *self.taps, *self.relays, self.operator]
+        hosts = [*self.clients, self.censor, *self.routers, *self.nodes, self.operator]
         here = self.options.here
         return {host.name: host for host in [*hosts, *self.decoys, self.origin, self.abroad]
                 if not here or host.name in here}

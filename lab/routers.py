@@ -11,7 +11,7 @@ import json
 import tempfile
 from pathlib import Path
 
-from lab import network, route_lookup
+from lab import hook, network, route_lookup
 from lab.network import UPLINK
 from lab.plan import EAST, WEST, Host
 from lab.routes import Conditions, pair_name
@@ -65,12 +65,16 @@ def _config(lab: Lab, router: Host, closed: list[str]) -> str:
              "protocol device { scan time 1; }",
              f'protocol bfd {{ interface "tap*" {{ interval {lab.plan.options.bfd_ms} ms;'
              " multiplier 3; }; }"]
+    is_hooked = router == EAST and bool(lab.plan.wardens)
+    lines += [f'include "{hook.include_file(lab)}";'] * is_hooked
     for family in FAMILIES:
         lines += [f"protocol static {{ ipv{family}; route {PREFIXES[router][family]} blackhole; }}",
                   f"protocol kernel {{ merge paths on;"
                   f" ipv{family} {{ export where source = RTS_BGP; }}; }}"]
         for link, tap in enumerate(lab.plan.taps):
             policy = ("import none; export none;" if tap.name in closed else
+                      f"import filter refract_{tap.name}_import;"
+                      f" export filter refract_{tap.name}_export;" if is_hooked else
                       "import all; export where source = RTS_STATIC;")
             lines.append(
                 f"protocol bgp {tap.name}_{family} {{"
@@ -103,6 +107,13 @@ def _start(lab: Lab, router: Host) -> None:
                    [f"ethtool -K {tap.name} tx off" for tap in lab.plan.taps])
     route_lookup.prepare(lab, router)
     _config_file(lab, router).write_text(_config(lab, router, []))
+    if router == EAST and lab.plan.wardens:
+        hook.prepare(lab, _socket(lab, router))
+    launch(lab, router)
+
+
+def launch(lab: Lab, router: Host) -> None:
+    _socket(lab, router).unlink(missing_ok=True)
     # A router that waits for a core takes its links for dead.
     lab.spawn(router, JOB, ["nice", "-n", -10, _program("bird"), "-f",
                             "-c", _config_file(lab, router), "-s", _socket(lab, router)])
@@ -144,7 +155,9 @@ def obey(lab: Lab, conditions: Conditions) -> None:
         _set_hash(lab, router, conditions.reroutes)
     file, text = _config_file(lab, EAST), _config(lab, EAST, conditions.avoided)
     if text != file.read_text():
-        file.write_text(text)
+        # The hook may have BIRD read it at any time.
+        file.with_suffix(".new").write_text(text)
+        file.with_suffix(".new").replace(file)
         _ask(lab, EAST, "configure")
         wait_until(lambda: not any(used & {*conditions.avoided} for used in links_in_use(lab)),
                    "routes to leave the taps")

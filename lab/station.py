@@ -6,7 +6,7 @@ from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
-from lab import fleet, links, routers
+from lab import fleet, hook, links, routers
 from lab.errors import LabError
 from lab.plan import Host
 from lab.runtime import PROGRAMS, RELAY_BIN, Argv, Lab, in_parallel, run
@@ -31,6 +31,8 @@ def _command(lab: Lab, host: Host) -> Argv:
     node = ["--fleet", fleet.fleet_file(lab), "--name", host.name]
     if host in plan.taps:
         return [PROGRAMS / "refract-tap", *node, "--pin-dir", state_dir(lab, host)]
+    if host in plan.wardens:
+        return [PROGRAMS / "refract-warden", *node, "--hook", hook.socket_file(lab)]
     if host in plan.relays:
         folder = PROGRAMS.parent / "sanitize" / "bin" if plan.options.slow_relays else RELAY_BIN
         ahead = plan.random("clock", host.name).randrange(1, _MONTH_SECONDS)
@@ -96,11 +98,14 @@ def wait_ready(lab: Lab, host: Host) -> None:
 
 def start(lab: Lab) -> None:
     """Routes come onto the taps once all are ready, and only then do the proxies start."""
-    nodes = lab.plan.nodes
+    nodes = [*lab.plan.taps, *lab.plan.relays]
     in_parallel(lambda host: launch(lab, host), nodes)
     in_parallel(lambda host: wait_ready(lab, host), nodes)
     with links.changing(lab) as conditions:
         conditions.avoided.clear()
     routers.wait_for_links(lab, lab.plan.taps)
-    in_parallel(lambda host: launch(lab, host), lab.plan.clients)
-    in_parallel(lambda host: wait_ready(lab, host), lab.plan.clients)
+    if lab.plan.wardens:
+        hook.start(lab)
+    others = [*lab.plan.wardens, *lab.plan.clients]
+    in_parallel(lambda host: launch(lab, host), others)
+    in_parallel(lambda host: wait_ready(lab, host), others)

@@ -150,7 +150,8 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
 
 def backplane_peers(plan: Plan, host: Host) -> list[Host]:
     """Relays never talk to each other, which spares a large lab most of its pairs."""
-    peers = [*plan.taps, plan.operator] + ([] if host in plan.relays else plan.relays)
+    relays = [] if host in plan.relays else plan.relays
+    peers = [*plan.taps, *plan.wardens, plan.operator, *relays]
     return [peer for peer in peers if peer != host]
 
 

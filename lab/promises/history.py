@@ -60,19 +60,27 @@ class History:
         return {self._route(index, *ends) for index in self._span(start, end)}
 
     def is_not_hidden(self, flow: Row, until: int) -> bool:
-        """The route moved off the taps."""
-        return any(not taps.down or not taps.up
-                   for taps in self.routes(flow, flow["start_ns"], until))
+        """The route moved off the taps, or onto a link that was taken back from a warden."""
+        start = flow["start_ns"]
+        return any(not taps.down or not taps.up for taps in self.routes(flow, start, until)) or any(
+            link.tap in (*taps.up, *taps.down) for link in self._record.taken_back
+            if start < link.start_ns < until
+            for taps in self.routes(flow, link.start_ns, min(link.end_ns, until)))
 
     def route_group(self, flow: Row) -> set[str]:
         return {tap.name for tap in self._record.plan.route_group(self.hosts[flow["client_ip"]])}
 
     def lacked_a_tap(self, flow: Row, won: Step) -> bool:
-        """One that could carry the flow was off the backplane from its start to its claim."""
+        """One that could carry the flow was off the backplane from its start to its claim.
+
+        A warden may stand in for one that no route crossed meanwhile.
+        """
         span = self._conditions(flow["start_ns"], won.time_ns)
+        crossed = {tap for each in span for taps in each.chosen.values() for tap in taps}
         return any(all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
                        for each in span)
-                   for tap in self.route_group(flow))
+                   for tap in self.route_group(flow)
+                   if tap in crossed or not self._record.plan.wardens)
 
     def began_untapped(self, flow: Row) -> bool:
         return any(not taps.up for taps in self.routes(flow, flow["start_ns"], flow["start_ns"]))

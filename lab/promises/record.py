@@ -11,7 +11,7 @@ from itertools import product
 from pathlib import Path
 from typing import Any, Iterator
 
-from lab import backplane, labels, links, route_log, routers, station
+from lab import backplane, hook, labels, links, route_log, routers, station
 from lab.backplane import Handoff
 from lab.errors import LabError
 from lab.pcap import FlowKey
@@ -58,6 +58,7 @@ class Record:
     calls: dict[str, list[Row]] = field(default_factory=dict)  # each client's associations
     datagrams: list[Row] = field(default_factory=list)  # those that reached the origin
     due_service: list[str] = field(default_factory=list)  # clients that only a fault may refuse
+    taken_back: list[hook.TakenBack] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -154,6 +155,8 @@ def collect(lab: Lab, faults: list[Fault]) -> Record:
         lab.check_running(host, station.JOB)
     if lab.plan.routers:
         lab.check_running(EAST, route_log.JOB)
+    if lab.plan.wardens:
+        lab.check_running(EAST, hook.JOB)
     *flows, totals = rows(lab.dir / "log" / "flows.jsonl")
     if totals.get("missed", 1):
         raise LabError(f"the checker could not keep up, so it cannot judge: {totals}")
@@ -165,7 +168,7 @@ def collect(lab: Lab, faults: list[Fault]) -> Record:
         rows(lab.log(lab.plan.origin, STREAMS)), faults, links.history(lab),
         domestic=rows(lab.log(lab.plan.censor, STREAMS)),
         calls={client.name: rows(lab.log(client, CALLS)) for client in lab.plan.clients},
-        datagrams=rows(lab.log(lab.plan.origin, CALLS)),
+        datagrams=rows(lab.log(lab.plan.origin, CALLS)), taken_back=hook.taken_back(lab),
     )
 
 
