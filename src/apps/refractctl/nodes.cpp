@@ -224,8 +224,10 @@ void move_users_off(const io::FleetFiles& files, const config::Fleet& fleet,
   const Instant deadline = io::now() + (warden != nullptr ? kLongestClosing : kLongestLull);
   std::optional<std::string> cause = "it has no warden";
   while (before.state != "down" && io::now() < deadline) {
-    if (warden != nullptr &&
-        !(cause = why_not_closed(ask_between_changes(files, warden->name), tap.name))) {
+    if (warden != nullptr) {
+      cause = why_not_closed(ask_between_changes(files, warden->name), tap.name);
+    }
+    if (!cause) {
       fmt::print("{} keeps the link of {} closed.\n", warden->name, tap.name);
       return;
     }
