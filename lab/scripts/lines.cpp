@@ -41,6 +41,7 @@ void print_line(const RecordSizes& sizes) {
 
 void print_line(const Transcript& transcript) {
   json visit = {{"random", fmt::format("{:02x}", fmt::join(transcript.client_random, ""))},
+                {"resumed", transcript.resumed},
                 {"http2", transcript.protocol == Protocol::kHttp2}};
   for (const Side side : kSides) {
     json& records = visit[name_of(side)] = json::array();

@@ -8,6 +8,7 @@
 #include "cover/learn/learner.hpp"
 #include "cover/learn/stocking.hpp"
 #include "cover/reception.hpp"
+#include "cover/sample.hpp"
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
@@ -27,6 +28,7 @@ struct Options {
   std::vector<size_t> sizes;
   bool played = false;
   bool starter = false;
+  size_t links = 0;
   size_t count = 0;
   uint64_t seed = 1;
 };
@@ -145,6 +147,24 @@ void remix(const Options& options) {
   });
 }
 
+// Each visit is a new client's, which has no ticket. It holds the starter, or the sample in one of
+// so many invitations.
+void first(const Options& options) {
+  const Profile whole = Profile::parse(as_bytes(io::read_file(options.file)));
+  const std::vector<Bytes> samples = samples_of(whole);
+  std::vector<Profile> held;
+  for (crypto::Random operators(options.seed + 1); held.size() < options.links;) {
+    held.push_back(Profile::parse(samples.at(operators.below(samples.size()))));
+  }
+  if (held.empty()) {
+    held.push_back(Profile::parse(starter_profile(whole)));
+  }
+  print_draws(options, [&](crypto::Random& random) {
+    const Profile& profile = held[random.below(held.size())];
+    return play(profile, Seed::fresh(profile, false, random), random);
+  });
+}
+
 // One relay deals, and each share is played for as many visits as it has recordings.
 void shares(const Options& options) {
   Dealer dealer({}, 0);
@@ -207,11 +227,14 @@ int main(int argc, char** argv) {
 
   CLI::App* remix = add("remix", "Visits drawn from a profile", cover::remix);
   CLI::App* shares = add("shares", "Visits from the shares of a pool's batches", cover::shares);
+  CLI::App* first = add("first", "New clients' first visits", cover::first);
   remix->add_option("file", options.file)->required();
+  first->add_option("file", options.file)->required();
+  first->add_option("--links", options.links, "From so many invitations, in place of the starter");
   remix->add_flag("--starter", options.starter, "Only from its starter");
   shares->add_option("--batches", options.batches)->required();
   shares->add_flag("--played", options.played, "All have been played, and are only remixed");
-  for (CLI::App* drawing : {remix, shares}) {
+  for (CLI::App* drawing : {remix, shares, first}) {
     drawing->add_option("count", options.count)->required()->check(CLI::PositiveNumber);
     drawing->add_option("seed", options.seed);
     drawing->add_option("--counted", options.counted, "Take the counts of this profile");

@@ -4,7 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
-#include "wire/error.hpp"
+#include "config/invitation.hpp"
 
 namespace refract::config {
 namespace {
@@ -31,14 +31,31 @@ std::string digits_in(const std::string& line) {
   return digits;
 }
 
-// The layout is that of sign_bundle(). A damaged length is left for open_bundle() to name.
-size_t digits_of_bundle(std::string_view digits) {
-  constexpr size_t kLengthAt = 37, kOverhead = 45 + 64;
-  const Bytes start = from_base32(digits.substr(0, 2 * kOverhead));
-  Reader in(start);
-  in.bytes(kLengthAt);
-  const uint64_t length = in.u32();
-  return std::min<uint64_t>(digits.size(), ((kOverhead + length) * 8 + 4) / 5);
+// `text` follows the scheme. A damaged length is left for open_bundle() to name.
+std::string one_line(std::string_view scheme, std::string_view text) {
+  constexpr size_t kHeadDigits = 80;
+  std::string digits;
+  for (const auto line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    digits += digits_in(std::string(line));
+  }
+  const Bytes head = from_base32(digits.substr(0, kHeadDigits), "bundle");
+  const uint64_t size = scheme == kLinkScheme ? invitation_size(head) : bundle_size(head);
+  digits.resize(std::min<uint64_t>(digits.size(), (size * 8 + 4) / 5));
+  return std::string(scheme) + digits + "\n";
+}
+
+// The scheme at the start of `text`, if a bundle's digits follow it.
+std::optional<std::string_view> scheme_at(std::string_view text) {
+  const std::string_view scheme = text.starts_with(kLinkScheme) ? kLinkScheme : kScheme;
+  return run_at_start(text.substr(scheme.size(), kLongRun)) == kLongRun ? std::optional(scheme)
+                                                                        : std::nullopt;
+}
+
+size_t next_start(std::string_view text, size_t from) {
+  while ((from = text.find(kScheme, from)) != std::string::npos && !scheme_at(text.substr(from))) {
+    ++from;
+  }
+  return std::min(from, text.size());
 }
 
 }  // namespace
@@ -59,15 +76,16 @@ std::string to_base32(ByteView bytes) {
   return text;
 }
 
-Bytes from_base32(std::string_view text) {
+Bytes from_base32(std::string_view text, std::string_view noun) {
   Bytes bytes;
   uint32_t pending = 0;
   size_t bits = 0;
   for (const char letter : text) {
     const size_t digit = kDigits.find(letter);
     if (digit == std::string_view::npos) {
-      throw Error(
-          "the bundle was altered: it has a character that no bundle has. Copy the bundle alone");
+      throw BundleError(
+          Flaw::kAltered,
+          "the {0} was altered: it has a character that no {0} has. Copy the {0} alone", noun);
     }
     pending = pending << 5 | digit;
     bits += 5;
@@ -90,25 +108,22 @@ std::string cleaned(std::string_view text) {
 }
 
 std::optional<std::string> bundle_within(std::string_view message) {
-  const std::string text = absl::AsciiStrToLower(std::string(message));
-  std::optional<size_t> start;
-  for (size_t at = 0; (at = text.find(kScheme, at)) != std::string::npos;) {
-    at += kScheme.size();
-    if (run_at_start(std::string_view(text).substr(at, kLongRun)) == kLongRun) {
-      if (start) {
-        throw Error("the text has more than one bundle: keep only the newest");
-      }
-      start = at;
+  const std::string lowered = absl::AsciiStrToLower(std::string(message));
+  const std::string_view text = lowered;
+  std::optional<std::string> found;
+  // A mail or a chat may spell a link twice, once as its own label.
+  for (size_t start = next_start(text, 0); start < text.size();) {
+    const std::string_view scheme = scheme_at(text.substr(start)).value_or(kScheme);
+    const size_t from = start + scheme.size();
+    start = next_start(text, from);
+    const std::string line = one_line(scheme, text.substr(from, start - from));
+    if (found.value_or(line) != line) {
+      throw BundleError(Flaw::kSeveral,
+                        "the text has more than one bundle or invitation: keep only the newest");
     }
+    found = line;
   }
-  if (!start) {
-    return std::nullopt;
-  }
-  std::string digits;
-  for (const auto line : absl::StrSplit(absl::string_view(text).substr(*start), '\n')) {
-    digits += digits_in(std::string(line));
-  }
-  return std::string(kScheme) + digits.substr(0, digits_of_bundle(digits)) + "\n";
+  return found;
 }
 
 }  // namespace refract::config

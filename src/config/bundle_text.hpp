@@ -11,16 +11,18 @@
 namespace refract::config {
 
 inline constexpr std::string_view kScheme = "refract:";
+inline constexpr std::string_view kLinkScheme = "refract://";
 
 std::string to_base32(ByteView bytes);
-// Throws Error at any other character.
-Bytes from_base32(std::string_view text);
+// Throws BundleError, which calls the text a `noun`, at any other character.
+Bytes from_base32(std::string_view text, std::string_view noun);
 // Drops what mail and chat programs add to a long line: breaks, spaces, quoting, and marks outside
 // ASCII such as a byte-order mark or a soft hyphen.
 std::string cleaned(std::string_view text);
 
-// The bundle in a copied message, without any greeting, signature, or headers between its parts.
-// Nothing if the start of none stands out. Throws Error if there are two.
+// The bundle or invitation in a copied message, without any greeting, signature, or headers between
+// its parts. Nothing if the start of none stands out. Throws BundleError if there are two that
+// differ.
 // This only guesses, and the bundle's signature shows whether it was right.
 std::optional<std::string> bundle_within(std::string_view message);
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cover/sample.hpp"
 #include "crypto/key.hpp"
 #include "wire/error.hpp"
 
@@ -53,7 +54,26 @@ std::shared_ptr<const Catalogue::Script> Catalogue::add_profile(Bytes stored,
   for (const cover::Share& share : script->shares) {
     plays({script, &share});
   }
+  if (const Decoy* decoy = named(script->whole.host); decoy != nullptr && decoy->is_in_bundle) {
+    play_samples(*script, earlier);
+  }
   return script;
+}
+
+void Catalogue::play_samples(const Script& script, const Catalogue* earlier) {
+  auto& all = sampled_[&script];
+  if (earlier != nullptr && earlier->sampled_.contains(&script)) {
+    all = earlier->sampled_.at(&script);
+  } else if (!all) {
+    std::vector<cover::Profile> parsed;
+    for (const Bytes& stored : cover::samples_of(script.whole)) {
+      parsed.push_back(cover::Profile::parse(stored));
+    }
+    all = std::make_shared<const std::vector<cover::Profile>>(std::move(parsed));
+  }
+  for (const cover::Profile& sample : *all) {
+    samples_.try_emplace(sample.id, all, &sample);
+  }
 }
 
 // Shares are many and keep changing, so one may have another's id by chance. It is then not dealt.
@@ -83,7 +103,10 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
     size_t& known = by_address_.try_emplace({address, decoy.port}, index).first->second;
     known = decoy.max_flows < decoys_[known].listed.max_flows ? index : known;
   }
-  if (!bundle_.takes(added.script->stored_starter)) {
+  added.is_in_bundle = bundle_.takes(added.script->stored_starter);
+  if (added.is_in_bundle) {
+    play_samples(*added.script, earlier);
+  } else {
     const crypto::Key place = crypto::hash(as_bytes(decoy.name));
     ring_[Reader(place).u64()] = listing_of(decoys_.back());
   }
@@ -157,7 +180,8 @@ std::shared_ptr<const cover::Profile> Catalogue::profile(uint32_t id) const {
   if (const auto found = shares_.find(id); found != shares_.end()) {
     return {found->second, &found->second->profile};
   }
-  return nullptr;
+  const auto sample = samples_.find(id);
+  return sample == samples_.end() ? nullptr : sample->second;
 }
 
 tcp::Habits Catalogue::habits_for(const cover::Profile& profile) const {

@@ -44,12 +44,14 @@ class Catalogue {
     std::shared_ptr<cover::Dealer> dealer;
     // The ids of its listed profile, and of the shares of that and of its pool.
     std::vector<uint32_t> current;
+    bool is_in_bundle = false;
   };
 
   explicit Catalogue(cover::Dealer::Place place = {}) : place_(place) {}
 
-  // Plays a profile, its starter and its shares. One that `earlier` has too is shared with that, so
-  // a reload pays only for what changed. Throws Error if it does not parse.
+  // Plays a profile, its starter and its shares, and its samples if the bundle has its site. One
+  // that `earlier` has too is shared with that, so a reload pays only for what changed. Throws
+  // Error if it does not parse.
   std::shared_ptr<const Script> add_profile(Bytes stored, const Catalogue* earlier = nullptr);
   // In the order of the fleet file, whose first decoys are in the bundle.
   void add_decoy(const config::Decoy& decoy, Bytes stored_profile,
@@ -64,6 +66,7 @@ class Catalogue {
   [[nodiscard]] const Decoy* at(const Endpoint& endpoint) const;
   [[nodiscard]] const Decoy* named(std::string_view name) const;
   [[nodiscard]] std::shared_ptr<const cover::Profile> profile(uint32_t id) const;
+  [[nodiscard]] bool is_sample(uint32_t id) const { return samples_.contains(id); }
   // An earlier profile is played with the congestion control that its site has now.
   [[nodiscard]] tcp::Habits habits_for(const cover::Profile& profile) const;
 
@@ -74,6 +77,7 @@ class Catalogue {
  private:
   std::shared_ptr<cover::Dealer::Batch> load(const Batch& given, const Catalogue* earlier);
   bool plays(const std::shared_ptr<const cover::Share>& share);
+  void play_samples(const Script& script, const Catalogue* earlier);
 
   cover::Dealer::Place place_;
   std::vector<Decoy> decoys_;
@@ -83,6 +87,8 @@ class Catalogue {
   absl::flat_hash_map<ByteArray<32>, std::shared_ptr<const Script>> scripts_;
   absl::flat_hash_map<uint32_t, std::shared_ptr<const cover::Share>> shares_;
   absl::flat_hash_map<ByteArray<32>, std::shared_ptr<cover::Dealer::Batch>> batches_;
+  absl::flat_hash_map<uint32_t, std::shared_ptr<const cover::Profile>> samples_;
+  absl::flat_hash_map<const Script*, std::shared_ptr<const std::vector<cover::Profile>>> sampled_;
   config::BundleRoom bundle_;
   absl::btree_map<uint64_t, config::Listing> ring_;
 };

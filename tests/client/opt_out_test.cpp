@@ -1,6 +1,7 @@
 // A site that has opted out is left alone, even by a client that has no other.
 
 #include "client/echo_client.hpp"
+#include "cover/sample.hpp"
 #include "known_bug.hpp"
 
 namespace refract::client {
@@ -46,6 +47,21 @@ TEST_F(OptOutTest, SoDoesOneThatHadNoFlowAtTheTime) {
   const size_t visits = flows();
   open();
   KNOWN_BUG(45, { EXPECT_EQ(flows(), visits); });
+}
+
+TEST_F(OptOutTest, ASiteThatOnlyAnInvitationNamedGoesWithIt) {
+  config::Bundle invitation = world_.bundle;
+  invitation.is_invitation = true;
+  invitation.decoys.resize(1);
+  invitation.decoys[0].profile = cover::without_packing(invitation.decoys[0].profile);
+  crypto::Random random(1);
+  WorkingSet decoys(random);
+  decoys.adopt(invitation);
+  decoys.review(world_.now());
+  ASSERT_EQ(decoys.decoys().size(), 1);
+  decoys.adopt(last_);
+  decoys.review(world_.now());
+  EXPECT_THAT(decoys.decoys(), testing::IsEmpty());
 }
 
 TEST_F(OptOutTest, ARelayThatMissedTheChangeCannotListTheSiteAgain) {

@@ -64,7 +64,8 @@ TEST(Bundle, IsFoundInACopiedMessage) {
     EXPECT_EQ(bundle_within(message), text + "\n") << message;
   }
   EXPECT_EQ(bundle_within("It starts with refract: and is long"), std::nullopt);
-  EXPECT_THAT([&] { bundle_within(text + "\n" + text); }, refuses("more than one"));
+  EXPECT_THAT([&] { bundle_within(text + "\n" + sign_bundle({}, kSigningKey)); },
+              refuses("more than one"));
   EXPECT_THAT([&] { open_bundle(*bundle_within(text.substr(0, 99))); }, refuses("cut off"));
 }
 

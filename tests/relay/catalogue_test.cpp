@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cover/sample.hpp"
 #include "relay/rig.hpp"
 
 namespace refract::relay {
@@ -42,6 +43,18 @@ TEST(Catalogue, PartsAreBoundedAndTogetherHoldAllButTheStarters) {
   EXPECT_EQ(all.size(), 2000 - config::kMaxStarters);
   EXPECT_FALSE(all.contains("0"));
   EXPECT_TRUE(catalogue_of(config::kMaxStarters).part(0).empty());
+}
+
+TEST(Catalogue, PlaysTheSamplesOfABundledSitesEarlierProfileToo) {
+  cover::Profile earlier = cover::Profile::parse(Rig::stored_profile());
+  Catalogue catalogue;
+  catalogue.add_decoy({.name = earlier.host}, Rig::stored_profile());
+  ++earlier.yardstick_ns;
+  catalogue.add_profile(earlier.store());
+  for (const Bytes& stored : {Rig::stored_profile(), earlier.store()}) {
+    const Bytes sample = cover::samples_of(cover::Profile::parse(stored)).at(0);
+    EXPECT_TRUE(catalogue.profile(cover::Profile::parse(sample).id));
+  }
 }
 
 TEST(Catalogue, ItListsTheFirstDecoysThatABundleHasNoRoomFor) {

@@ -75,7 +75,8 @@ class Console {
     }
     if (error.code == REFRACT_ERROR_UNCONFIRMED && settings.confirm_publisher == nullptr) {
       throw Error(
-          "this is the first bundle, and there is no terminal on which to ask about its publisher. "
+          "this is the first bundle or a new invitation, and there is no terminal on which to ask "
+          "about its publisher. "
           "Get the publisher's fingerprint by another way than the bundle, and give it with "
           "--publisher, or run the client once in a terminal");
     }

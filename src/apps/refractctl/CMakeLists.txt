@@ -1,6 +1,8 @@
 if(REFRACT_STATION)
+  pkg_check_modules(qr REQUIRED IMPORTED_TARGET libqrencode libpng)
   refract_program(refractctl refract_io_station refract_cover_learn refract_io_capture
-                  refract_io_survey refract_census refract_changes refract_rehearsal)
+                  refract_io_survey refract_census refract_changes refract_rehearsal
+                  refract_invitation_packer PkgConfig::qr)
   install(TARGETS refractctl COMPONENT station)
 
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS status_page.html)

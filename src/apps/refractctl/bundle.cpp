@@ -30,7 +30,8 @@ void add_bundle(CLI::App& app) {
   const CLI::Option* days = bundle->add_option("--days", "How long it is valid")
                                 ->check(CLI::Range(1, 3650))
                                 ->default_val(kBundleLife.count());
-  CLI::App* show = bundle->add_subcommand("show", "Check a bundle and print what it holds");
+  CLI::App* show =
+      bundle->add_subcommand("show", "Check a bundle or an invitation, and print what it holds");
   const CLI::Option* file = show->add_option("FILE")->required();
 
   bundle->callback([=] {

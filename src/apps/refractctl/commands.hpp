@@ -27,6 +27,7 @@ void add_persona(CLI::App& app);
 void add_profile(CLI::App& app);
 void add_profile_probe(CLI::App& app);
 void add_bundle(CLI::App& app);
+void add_invite(CLI::App& app);
 void add_status(CLI::App& app);
 
 }  // namespace refract::ctl

@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
   ctl::add_profile_probe(app);
   ctl::add_count(app);
   ctl::add_bundle(app);
+  ctl::add_invite(app);
   ctl::add_status(app);
   return io::run_program(app, argc, argv);
 }

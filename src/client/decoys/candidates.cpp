@@ -166,6 +166,15 @@ void Candidates::set_bundled(const config::Bundle& bundle) {
   const bool is_other_program = persona_ && persona && are_other_programs(*persona_, *persona);
   persona_ = std::move(persona);
   replace(std::move(fresh), true);
+  // No mark of an opt-out matches what an invitation holds, so its sites are not kept.
+  std::erase_if(all_, [&](const auto& entry) {
+    return entry.second.is_withdrawn && invited_.contains(entry.first);
+  });
+  invited_.clear();
+  if (bundle.is_invitation) {
+    std::ranges::transform(bundle.decoys, std::inserter(invited_, invited_.end()),
+                           &config::Bundle::Decoy::name);
+  }
   if (is_other_program) {
     forget_other_starters();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/health/outcome_log.hpp"
 #include "config/bundle.hpp"
@@ -141,6 +142,8 @@ class Candidates {
   uint64_t place_;
   std::map<std::string, Candidate, std::less<>> all_;
   std::vector<config::OptOut> opt_outs_;
+  // The bundle's sites, if it is an invitation.
+  std::set<std::string> invited_;
   std::optional<tls::Persona> persona_;
   // Each starter of the bundle suits it. Stations of 0.5.0 did not always see to that.
   bool is_persona_played_ = false;

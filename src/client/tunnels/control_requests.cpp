@@ -36,6 +36,12 @@ Bytes shares_held(Decoy& decoy) {
   return body.bytes(as_bytes(decoy.name())).take();
 }
 
+void check_shares(Session& session, const std::shared_ptr<Decoy>& decoy) {
+  if (session.requests.profiles_asked.insert(decoy).second) {
+    session.tunnel->send_message(MessageType::kCheckShares, shares_held(*decoy));
+  }
+}
+
 }  // namespace
 
 ControlRequests::ControlRequests(config::Bundle bundle, Host& host, WorkingSet& decoys,
@@ -97,6 +103,13 @@ void ControlRequests::ask(Session& session, Instant now) {
   tunnel::Tunnel& tunnel = *session.tunnel;
   const bool refreshes = now >= session.requests.next_refresh;
   if (refreshes) {
+    session.requests.profiles_asked.clear();
+  }
+  // An invitation has one visit of a site, which would be played over and over to fetch the bundle.
+  for (const auto& decoy : bundle_.is_invitation ? decoys_.served() : Decoys()) {
+    check_shares(session, decoy);
+  }
+  if (refreshes) {
     session.requests.next_refresh = now + kRefreshInterval;
     tunnel.send_message(MessageType::kPlaces, Writer().u32(session.requests.places).view());
     tunnel.send_message(MessageType::kWantBundle,
@@ -114,12 +127,9 @@ void ControlRequests::ask(Session& session, Instant now) {
     }
     tunnel.send_message(MessageType::kWantCatalogue,
                         Writer().u64(place).u64(catalogue_digest_).view());
-    session.requests.profiles_asked.clear();
   }
   for (const auto& decoy : decoys_.settled()) {
-    if (session.requests.profiles_asked.insert(decoy).second) {
-      tunnel.send_message(MessageType::kCheckShares, shares_held(*decoy));
-    }
+    check_shares(session, decoy);
   }
   while (const auto name = decoys_.poll_wanted_starter()) {
     tunnel.send_message(MessageType::kWantStarter, as_bytes(*name));

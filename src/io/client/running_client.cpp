@@ -11,6 +11,20 @@
 namespace refract::io {
 namespace {
 
+// A link is easily opened by mistake, so a new one needs a word from the user even if its publisher
+// is known. Nobody is asked about one that would be refused.
+bool needs_confirmation(const std::string& text, const StateFolder& state) {
+  const config::Bundle offered = config::open_bundle(text);
+  if (!offered.is_invitation) {
+    return !state.has_publisher();
+  }
+  if (state.has_publisher() && config::open_bundle(state.given_bundle()) == offered) {
+    return false;
+  }
+  state.check(offered, wall_now());
+  return true;
+}
+
 // The bundle to admit, once its publisher is known to be the user's choice.
 std::string chosen_bundle(const ClientSettings& settings, const StateFolder& state) {
   if (!settings.bundle && !state.has_publisher()) {
@@ -20,7 +34,7 @@ std::string chosen_bundle(const ClientSettings& settings, const StateFolder& sta
   std::string text = config::bundle_within(given).value_or(given);
   if (settings.publisher) {
     check_publisher(config::open_bundle(text), *settings.publisher);
-  } else if (!state.has_publisher()) {
+  } else if (needs_confirmation(text, state)) {
     const std::string fingerprint = config::fingerprint(config::open_bundle(text).publisher);
     if (!settings.confirm_publisher || !settings.confirm_publisher(fingerprint)) {
       throw RunningClient::Unconfirmed(

@@ -43,6 +43,18 @@ std::optional<config::Bundle> stored_bundle(const Path& path) {
   }
 }
 
+// The stored bundle, if there is one. Throws BundleError if `offered` may not follow it.
+std::optional<config::Bundle> pinned_before(const config::Bundle& offered, const Path& path) try {
+  auto given = stored_bundle(path);
+  if (given) {
+    config::check_successor(*given, offered);
+  }
+  return given;
+} catch (const config::BundleError& error) {
+  throw config::BundleError(error.flaw, "{}. If you are sure of this {}, delete {}", error.what(),
+                            offered.noun(), path.string());
+}
+
 // The publisher's bundles that came through the tunnel, newest first.
 std::vector<std::pair<Path, config::Bundle>> refreshed_bundles(const Path& folder,
                                                                const crypto::Key& publisher) {
@@ -106,18 +118,16 @@ Path StateFolder::default_path() {
   throw Error("HOME is not set, so name a folder for the client's state with --state");
 }
 
+void StateFolder::check(const config::Bundle& offered, WallTime now) const {
+  pinned_before(offered, path_ / kGiven);
+  config::check_fresh(with_refreshes(path_, offered).back().second, now);
+}
+
 config::Bundle StateFolder::admit(std::string_view text, WallTime now,
                                   const std::function<void(const config::Bundle&)>& use) const {
   const config::Bundle offered = config::open_bundle(text);
-  const auto given = stored_bundle(path_ / kGiven);
-  if (given) {
-    try {
-      config::check_successor(*given, offered);
-    } catch (const Error& error) {
-      throw Error("{}. If you are sure of this bundle, delete {}", error.what(),
-                  (path_ / kGiven).string());
-    }
-  } else {
+  const auto given = pinned_before(offered, path_ / kGiven);
+  if (!given) {
     // Its sites and visits are those of a publisher whom the user may have found false.
     std::filesystem::remove_all(path_ / kProfiles);
     for (const Note note : {Note::kDecoys, Note::kBundlePart}) {

@@ -31,6 +31,8 @@ class StateFolder {
   config::Bundle admit(
       std::string_view text, WallTime now,
       const std::function<void(const config::Bundle&)>& use = [](auto&) {}) const;
+  // Throws BundleError where admit() would for the publisher or a date, and changes nothing.
+  void check(const config::Bundle& offered, WallTime now) const;
   // The bundle that has been in use, if `text` is newer. Only until that is admitted.
   [[nodiscard]] std::optional<config::Bundle> replaced_by(std::string_view text) const;
   [[nodiscard]] bool has_publisher() const;

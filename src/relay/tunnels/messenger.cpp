@@ -73,7 +73,9 @@ void Messenger::check_shares(Reader& request) {
     return;
   }
   // New clients come in crowds, and would all repeat the few recordings of a listed profile.
-  if (held == std::vector{decoy->script->starter.id} && decoy->dealer->prefers_pool()) {
+  const bool is_new = held.size() == 1 && (held[0] == decoy->script->starter.id ||
+                                           context_.settings->catalogue().is_sample(held[0]));
+  if (is_new && decoy->dealer->prefers_pool()) {
     deal_share(decoy);
   } else if (const auto deal = decoy->dealer->lasting()) {
     owe({MessageType::kProfile, deal->share->stored, deal->share});

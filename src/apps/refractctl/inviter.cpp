@@ -1,0 +1,97 @@
+#include "apps/refractctl/inviter.hpp"
+
+#include <functional>
+
+#include "config/catalogue.hpp"
+#include "config/invitation.hpp"
+#include "cover/sample.hpp"
+#include "cover/summary.hpp"
+
+namespace refract::ctl {
+namespace {
+
+// A decoy is slow if a visit brings less than this, or takes longer.
+constexpr uint64_t kFewBytes = 4000;
+constexpr Duration kLongVisit = 15s;
+constexpr uint32_t kSummaryDraws = 24;
+// For a draw of samples that leaves the link short.
+constexpr int kTries = 16;
+
+}  // namespace
+
+Inviter::Inviter(config::Bundle bundle, const crypto::Key& signing_key, Settings settings)
+    : blank_(std::move(bundle)), signing_key_(signing_key), settings_(settings) {
+  --blank_.serial;
+  blank_.expires = std::min(blank_.expires, settings.expires);
+  blank_.decoys.clear();
+  blank_.opt_outs.clear();
+}
+
+void Inviter::add(const config::Bundle::Decoy& decoy, const cover::Profile& profile) {
+  const cover::Summary mean = cover::summarise(profile, kSummaryDraws);
+  // A counted site's starter draws from all its files, and samples would repeat far more.
+  const bool needs_starter = settings_.is_for_many || !profile.stock.shelves.empty();
+  Choice choice{{decoy.name, config::few_of(decoy.addresses), decoy.port},
+                needs_starter ? std::vector<Bytes>{decoy.profile} : cover::samples_of(profile),
+                mean.bytes.server < kFewBytes || mean.duration > kLongVisit};
+  std::ranges::sort(choice.profiles, {}, &Bytes::size);
+  if (!choice.profiles.empty()) {
+    choices_.push_back(std::move(choice));
+  }
+}
+
+template <typename Pick>
+std::string Inviter::sign(std::span<const Choice> named, Pick pick) const {
+  config::Bundle invitation = blank_;
+  for (const Choice& choice : named) {
+    invitation.decoys.push_back(choice.decoy);
+    invitation.decoys.back().profile = cover::without_packing(pick(choice));
+  }
+  return config::sign_invitation(invitation, signing_key_);
+}
+
+// Keeps the best few, and each further one for as long as the heaviest together are short.
+void Inviter::narrow_choices() {
+  std::ranges::sort(choices_, {}, [](const Choice& choice) {
+    return std::pair(choice.is_slow, choice.typical().size());
+  });
+  const size_t named = settings_.decoys = std::min(settings_.decoys, choices_.size());
+  const auto is_short_up_to = [&](size_t end) {
+    return sign(std::span(choices_).subspan(end - named, named), std::mem_fn(&Choice::typical))
+               .size() <= kShortLink;
+  };
+  can_be_short_ = is_short_up_to(named);
+  size_t kept = named;
+  while (kept < choices_.size() && !choices_[kept].is_slow && is_short_up_to(kept + 1)) {
+    ++kept;
+  }
+  choices_.resize(kept);
+}
+
+std::string Inviter::invite(crypto::Random& random) {
+  if (choices_.empty()) {
+    throw Error("the bundle has no decoy that an invitation could name; run `refractctl bundle`");
+  }
+  if (!can_be_short_) {
+    narrow_choices();
+  }
+  const auto draw = [&] {
+    std::ranges::shuffle(choices_, random);
+    return sign(std::span(choices_).first(settings_.decoys), [&](const Choice& each) {
+      return each.profiles[random.below(each.profiles.size())];
+    });
+  };
+  std::string link = draw();
+  for (int tries = 1; *can_be_short_ && link.size() > kShortLink && tries < kTries; ++tries) {
+    link = draw();
+  }
+  if (link.size() > config::kMaxInvitationText) {
+    throw Error(
+        "the link would have {} characters, and clients take {}. Name fewer --decoys, or give "
+        "users the bundle",
+        link.size(), config::kMaxInvitationText);
+  }
+  return link;
+}
+
+}  // namespace refract::ctl
