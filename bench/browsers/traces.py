@@ -10,6 +10,7 @@ that it is `behind` has run. Both are places in the list, or -1. A cached file h
 """
 
 import json
+import random
 from pathlib import Path
 from typing import Sequence
 
@@ -86,3 +87,23 @@ def write(traces: Sequence[Trace], browser: str, part: str) -> None:
 def read(browser: str, part: str) -> list[Trace]:
     return [json.loads(line)
             for line in (_FOLDER / f"{browser}-{part}.jsonl").read_text().splitlines()]
+
+
+def _drawn_page(site: Site, page: Page, dice: random.Random) -> Line:
+    """As if a browser had asked for each file soon after it could, and had got it at once."""
+    kept = {each.url for each in site.pages[0].resources} if page.cached else set()
+    requests = [{"url": each.url, "bytes": 0 if each.url in kept else each.size,
+                 **dict.fromkeys(("asked", "dialled", "sent", "ended"), 0)}
+                for each in page.resources]
+    trace = _page(site, page, {"requests": requests, "seconds": 0, "reading": dice.uniform(2, 12)})
+    parsing = dice.randint(10, 40)
+    for row in trace["requests"]:
+        row[4] = parsing if row[2] == 0 else dice.randint(1, 12)
+    return trace
+
+
+def drawn(seed: int) -> list[Trace]:
+    """New tuning sites, with typical times in place of a browser's own. Debian's are left out."""
+    dice = random.Random(seed)
+    return [[_drawn_page(site, page, dice) for page in site.pages]
+            for site in corpus.sites(seed, "tuning") if not site.debian_root]

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "io/system/files.hpp"
+#include "trainer.hpp"
 #include "user.hpp"
 
 namespace refract::model {
@@ -64,7 +65,10 @@ json run(const json& task) {
     scheduler.most_busy = task["most_busy"].get<float>();
   }
   const uint64_t seed = web::hash_name(task["user"].get<std::string>());
+  Trainer trainer(task);
+  scheduler.forecast_page = std::bind_front(&Trainer::forecast, &trainer);
   World world(sites_of(task), seed, scheduler);
+  trainer.watch(world);
   world.up = {task["up_mbit_s"].get<double>() * 1e6, task["loss"]};
   world.down = {task["down_mbit_s"].get<double>() * 1e6, task["loss"]};
   const auto rest = [&] { world.run(600s, [&] { return world.client().flow_count() == 0; }); };
@@ -83,10 +87,11 @@ json run(const json& task) {
   json answer;
   answer["lines"] = act({world, task["scheduler"] == "direct"
                                     ? direct(world, milliseconds(task["round_trip_ms"]), random)
-                                    : proxied(world)},
+                                    : proxied(world, std::bind_front(&Trainer::note_written, &trainer)), std::bind_front(&Trainer::load, &trainer)},
                         task);
   world.run(1s);
   rest();
+  trainer.write_samples();
   answer["wire_bytes"] = world.up.bytes + world.down.bytes;
   for (const Site& site : world.sites) {
     answer["flows"].push_back(site.flows);
@@ -102,6 +107,6 @@ json run(const json& task) {
 
 int main() {
   for (std::string line; std::getline(std::cin, line);) {
-    std::cout << refract::model::run(nlohmann::json::parse(line)) << '\n';
+    std::cout << refract::model::run(nlohmann::json::parse(line)) << std::endl;
   }
 }

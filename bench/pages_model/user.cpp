@@ -95,12 +95,15 @@ nlohmann::json User::play(const web::Plan& plan) {
 User::Lines User::browse(uint64_t seed, web::Dice dice, size_t pages, bool lingers) {
   Lines lines;
   while (lines.size() < pages) {
-    const uint64_t before = wire();
-    lines.push_back(play(web::draw_page(seed, dice)));
-    world_.run(lingers ? dice.seconds(5, 60) : 0s);
-    hosts_.clear();
-    world_.run(lingers ? 0s : dice.seconds(5, 60));
-    lines.back()["wire"] = wire() - before;
+    lines.push_back(loader_([&] {
+      const uint64_t before = wire();
+      nlohmann::json line = play(web::draw_page(seed, dice));
+      world_.run(lingers ? dice.seconds(5, 60) : 0s);
+      hosts_.clear();
+      world_.run(lingers ? 0s : dice.seconds(5, 60));
+      line["wire"] = wire() - before;
+      return line;
+    }));
   }
   return lines;
 }
@@ -109,7 +112,7 @@ User::Lines User::replay(const nlohmann::json& session) {
   Browser browser(world_, dial_, session["habits"]);
   Lines lines;
   for (const auto& page : session["tour"]) {
-    lines.push_back(browser.load(page));
+    lines.push_back(loader_([&] { return browser.load(page); }));
   }
   return lines;
 }

@@ -14,7 +14,11 @@ class User {
  public:
   using Lines = std::vector<nlohmann::json>;
 
-  User(client::World& world, Dialer dial) : world_(world), dial_(std::move(dial)) {}
+  // It is given each page's load, with the reading after it, and returns that load's line.
+  using Loader = std::function<nlohmann::json(const std::function<nlohmann::json()>&)>;
+
+  User(client::World& world, Dialer dial, Loader loader)
+      : world_(world), dial_(std::move(dial)), loader_(std::move(loader)) {}
 
   // A browser that `lingers` keeps its connections open while its user reads.
   Lines browse(uint64_t seed, web::Dice dice, size_t pages, bool lingers);
@@ -52,6 +56,7 @@ class User {
 
   client::World& world_;
   Dialer dial_;
+  Loader loader_;
   std::map<std::string, Host> hosts_;
   size_t unanswered_ = 0;
   // Of the one large transfer.

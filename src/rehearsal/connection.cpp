@@ -51,8 +51,8 @@ class Direct : public Connection {
 // The relay's leg to the origin is fast, so only its round trip and slow start are modelled.
 class Proxied : public Connection, public std::enable_shared_from_this<Proxied> {
  public:
-  Proxied(World& world, const tunnel::Destination& destination)
-      : world_(world), id_(world.client().open(destination, world.now())) {}
+  Proxied(World& world, const tunnel::Destination& destination, Tally written)
+      : world_(world), written_(std::move(written)), id_(world.client().open(destination, world.now())) {}
   ~Proxied() override {
     if (world_.client().writable(id_) > 0) {
       world_.client().write(id_, zeros(kGoodbye), world_.now());
@@ -65,6 +65,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   void serve_user() {
     while (const size_t size = zeros(std::min(unsent_up_, world_.client().writable(id_))).size()) {
       world_.client().write(id_, zeros(size), world_.now());
+      written_(cover::Side::kClient, size);
       unsent_up_ -= size;
     }
     arrived_down(drain(world_.client(), id_));
@@ -119,6 +120,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   void deliver_round() {
     const ByteView round = zeros(std::min({unsent_down_, window_, tunnel_->writable(far_id_)}));
     tunnel_->write(far_id_, round);
+    written_(cover::Side::kServer, round.size());
     window_ = std::max(window_, 2 * round.size());
     unsent_down_ -= round.size();
     if (unsent_down_ > 0) {
@@ -127,6 +129,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   }
 
   World& world_;
+  Tally written_;
   client::StreamId id_;
   std::vector<std::pair<std::shared_ptr<tunnel::Tunnel>, tunnel::StreamId>> dials_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
@@ -176,7 +179,7 @@ Dialer direct(World& world, Duration round_trip, crypto::Random& random) {
 }
 
 // The relay's side finds a connection by its destination's port.
-Dialer proxied(World& world) {
+Dialer proxied(World& world, const Tally& written) {
   const auto dialled = std::make_shared<std::vector<std::weak_ptr<Proxied>>>();
   world.connects_at_once = false;
   world.application = [dialled](const client::Event& event) {
@@ -187,9 +190,10 @@ Dialer proxied(World& world) {
       connection->serve_origin(tunnel, event);
     }
   };
-  return [&world, dialled](const std::string& host) {
+  return [&world, dialled, written](const std::string& host) {
+    written(cover::Side::kClient, host.size());
     const auto connection = std::make_shared<Proxied>(
-        world, tunnel::Destination{host, static_cast<uint16_t>(dialled->size() + 1)});
+        world, tunnel::Destination{host, static_cast<uint16_t>(dialled->size() + 1)}, written);
     dialled->push_back(connection);
     return connection;
   };

@@ -40,6 +40,8 @@ using Dialer = std::function<std::shared_ptr<Connection>(const std::string& host
 // Over the user's link with no censor.
 Dialer direct(client::World& world, Duration round_trip, crypto::Random& random);
 // Through the world's client, whose application and destination it becomes.
-Dialer proxied(client::World& world);
+// `written` is told of what either end puts into the tunnel.
+using Tally = std::function<void(cover::Side writer, size_t bytes)>;
+Dialer proxied(client::World& world, const Tally& written = [](cover::Side, size_t) {});
 
 }  // namespace refract::model

@@ -16,7 +16,7 @@ class DemandTest : public testing::Test {
   }
 
   void exchange(size_t answer) {
-    model_.wrote(kHost, 100, tunnel_, now_);
+    model_.wrote(kHost, 100, false, tunnel_, now_);
     now_ += 200ms;
     announce(stream_, extent_ += answer);
     patience();
@@ -81,7 +81,7 @@ TEST_F(DemandTest, WavesFromSeveralHostsAreNoVideo) {
   const auto is_video = [&](int hosts) {
     for (int round = 0; round < 4; ++round) {
       for (int host = 1; host < hosts; ++host) {
-        model_.wrote(std::to_string(host), 100, tunnel_, now_);
+        model_.wrote(std::to_string(host), 100, false, tunnel_, now_);
       }
       const uint64_t from = extent_;
       exchange(300'000);
@@ -105,7 +105,7 @@ TEST_F(DemandTest, TheLateWaveOfALargePageIsNotTakenForADownload) {
     predict();
   }
   announce(stream_, 5'000'000);
-  EXPECT_LT(total(predict().expected.down), 100'000);
+  EXPECT_LT(total(predict().expected.back().down), 100'000);
 }
 
 TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
@@ -115,7 +115,7 @@ TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
     now_ += 1min;
     extent_ = 0;
     open();
-    EXPECT_GT(total(predict().expected.down), 0) << page;
+    EXPECT_GT(total(predict().expected.back().down), 0) << page;
     if (page == 0) {
       deliver(tunnel::kControlStream, 200'000);
     }
@@ -133,8 +133,8 @@ TEST_F(DemandTest, RoomIsOrderedAheadForABatchButNotForAVideo) {
       tunnel_.consume(stream_, 150'000);
       now_ += pause;
     }
-    model_.wrote(kHost, 100, tunnel_, now_);
-    return total(predict().expected.down);
+    model_.wrote(kHost, 100, false, tunnel_, now_);
+    return total(predict().expected.back().down);
   };
   open();
   EXPECT_GT(expected_after(5ms), 300'000);

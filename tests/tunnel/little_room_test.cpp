@@ -31,5 +31,17 @@ TEST(LittleRoom, AShortMessageThatHasWaitedLongGoesWhole) {
   EXPECT_EQ(as_text(pair.relay->peek(chat)), "hello");
 }
 
+TEST(LittleRoom, ARequestOvertakesABrowsersHellos) {
+  Pair pair;
+  const auto flow = pair.flow();
+  const StreamId spare = pair.client->open(kSomewhere).value();
+  const StreamId asking = pair.client->open(kSomewhere).value();
+  flow->up.carry(200);
+  pair.client->write(spare, Bytes(1900));
+  pair.client->write(asking, Bytes(600));
+  flow->up.carry(700);
+  EXPECT_EQ(pair.relay->peek(asking).size(), 600);
+}
+
 }  // namespace
 }  // namespace refract::tunnel

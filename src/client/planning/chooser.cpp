@@ -9,9 +9,6 @@ constexpr float kMegabyte = 1e6;
 // The bytes of a visit that Demand::surcharge is paid on.
 constexpr float kSurcharged = 120e3;
 
-// The share of the expected bytes that really come is spread wide.
-constexpr std::array kScenarios{0.22F, 0.55F};
-
 // The share of the link's peak rate that flows can be expected to fill.
 constexpr float kLinkShare = 1.3F;
 
@@ -47,7 +44,6 @@ constexpr Duration kOutlook = 500ms;
 struct Queue {
   float known;
   const Series& expected;
-  float scale;
   float link;
 };
 
@@ -74,7 +70,7 @@ float queueing(const Queue& queue, const Worth::Queueing& worth, const Series& c
     unserved += room[bin];
     const float served = std::min(unserved, queue.link * width_of(bin));
     unserved -= served;
-    waiting = std::max(waiting + queue.scale * queue.expected[bin] - served, 0.0F);
+    waiting = std::max(waiting + queue.expected[bin] - served, 0.0F);
     const float weight = worth.most / (waiting + worth.half) + worth.per_megabyte / kMegabyte;
     seconds += waiting * weight * counted[bin];
   }
@@ -98,16 +94,15 @@ float expected_wait(const Demand& demand, const Forecast& supply, float later) {
   const float link_up = demand.up > 0 ? demand.link_up : INFINITY;
   const Worth& worth = demand.worth;
   const Series counted = counted_seconds(worth.fades_from);
-  float wait =
-      slot_wait(demand.exchanges, supply.up, worth.request) +
-      slot_wait(demand.exchanges, supply.down, worth.answer) +
-      queueing({demand.up, demand.expected.up, 1, link_up}, worth.up, counted, supply.up, later);
-  for (const float scale : kScenarios) {
-    wait += queueing({demand.down, demand.expected.down, scale, kLinkShare * demand.link_down},
-                     worth.down, counted, supply.down, later) /
-            kScenarios.size();
+  const float link_down = kLinkShare * demand.link_down;
+  float queues = 0;
+  for (const auto& [up, down] : demand.expected) {
+    queues += queueing({demand.up, up, link_up}, worth.up, counted, supply.up, later) +
+              queueing({demand.down, down, link_down}, worth.down, counted, supply.down, later);
   }
-  return wait;
+  return slot_wait(demand.exchanges, supply.up, worth.request) +
+         slot_wait(demand.exchanges, supply.down, worth.answer) +
+         queues / static_cast<float>(demand.expected.size());
 }
 
 // What `measure` gives for a decoy's mean visit, less the chance that it is not taken over.
@@ -135,7 +130,7 @@ std::optional<Pick> best_decoy(const Decoys& decoys, Score score) {
 }
 
 float charged_bytes(const Demand& demand, float bytes, const Prices& prices) {
-  return bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + prices.flow_bytes;
+  return bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + prices.flow_bytes + demand.flow_surcharge;
 }
 
 // The seconds that a byte costs if it is left to a later visit.

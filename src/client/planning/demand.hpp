@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cmath>
-#include <deque>
 
 #include "client/fading.hpp"
 #include "client/planning/history.hpp"
 #include "client/planning/link_meter.hpp"
+#include "client/planning/page_forecast.hpp"
 #include "tunnel/tunnel.hpp"
 
 namespace refract::client {
@@ -40,8 +40,9 @@ struct Demand {
   // Bytes that are known to be waiting.
   float up = 0;
   float down = 0;
-  // Bytes that will probably start to wait in each bin.
-  Forecast expected;
+  // Bytes that will start to wait in each bin: if little comes, and if much does. The two are
+  // equally likely.
+  std::array<Forecast, 2> expected;
   // How many short exchanges the user will probably wait for in each bin.
   Series exchanges{};
   Worth worth = kUsualWorth;
@@ -54,11 +55,21 @@ struct Demand {
   // How many times over a visit's first bytes are paid for. It favours a few large visits over many
   // small.
   float surcharge = 0;
+  // Each flow is charged as so many bytes more.
+  float flow_surcharge = 0;
   // Demand that cannot wait, such as a video's, is served as if the thrift were no higher.
   float most_thrift = INFINITY;
   // What the user's link can carry in a second.
   float link_up = 0;
   float link_down = 0;
+};
+
+// The streams of a tunnel that have yet to be of use.
+struct Newcomers {
+  // The relay has not confirmed them.
+  size_t connecting = 0;
+  // Their destinations have not answered.
+  size_t greeting = 0;
 };
 
 // Predicts demand from how programs have been using a tunnel. It sees hosts, sizes and times only.
@@ -74,12 +85,17 @@ class DemandModel {
     const Forecast& supply;
     const LinkMeters& link;
     Duration round_trip{};
+    Newcomers newcomers;
+    // The bytes on the wire that a byte upward costs.
+    float upward_price = 0;
+    PageForecaster forecast_page = forecast_page_as_learned;
   };
 
   explicit DemandModel(std::shared_ptr<History> history);
 
   void opened_stream(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
-  void wrote(const std::string& host, size_t bytes, const tunnel::Tunnel& tunnel, Instant now);
+  // A stream's bytes before its first answer are a hello.
+  void wrote(const std::string& host, size_t bytes, bool is_hello, const tunnel::Tunnel& tunnel, Instant now);
 
   Demand predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now);
   // Nothing is waiting or expected.
@@ -94,8 +110,9 @@ class DemandModel {
     // Of the stream that began it.
     std::string host;
     Instant began{};
-    // What that host's bursts have lately come to.
+    // What that host's bursts have lately come to, if it is known.
     float expected = 0;
+    bool is_known = false;
     float up = 0;
     float down = 0;
     size_t streams = 0;
@@ -110,13 +127,14 @@ class DemandModel {
   [[nodiscard]] bool spans_hosts(Instant now) const;
   [[nodiscard]] bool is_bulk(Instant now) const;
   void expect_talk(Demand& demand, const Setting& setting, Instant now) const;
-  void expect_page(Demand& demand, const Setting& setting, Instant now) const;
+  [[nodiscard]] PageSigns signs(const Demand& demand, const Setting& setting, Instant now) const;
   void expect_bulk(Demand& demand, Instant now) const;
 
   std::shared_ptr<History> history_;
   Burst burst_;
-  // When the latest streams were opened.
-  std::deque<Instant> opened_;
+  // When the last stream was opened, and the one before it.
+  Instant last_opened_{};
+  Instant opened_before_{};
   // The hosts that were spoken to last, and when. The latest is first.
   std::array<std::pair<std::string, Instant>, 3> hosts_;
   Instant last_spoke_{};
@@ -138,6 +156,15 @@ class DemandModel {
   // Small rounds in a row, with no pause after their answers.
   size_t batch_ = 0;
   Instant last_answered_{};
+  // Streams that were opened, the bytes of their hellos, and their later ones.
+  Recent openings_;
+  Recent hellos_;
+  Recent requests_;
+  Recent announcements_;
+  Recent arrivals_;
+  uint64_t received_ = 0;
+  // Of the last hello. A browser's are several times as large as other programs'.
+  float hello_size_ = 0;
 };
 
 }  // namespace refract::client

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "client/planning/page_forecast.hpp"
 #include "wire/time.hpp"
 
 namespace refract::client {
@@ -23,6 +24,8 @@ struct Scheduler {
   std::optional<float> most_busy;
   // The bytes an hour that listening and small talk may cost.
   float idle_budget = 100e6;
+  // Only the tool that fits the forecast replaces it.
+  PageForecaster forecast_page = forecast_page_as_learned;
 };
 
 }  // namespace refract::client

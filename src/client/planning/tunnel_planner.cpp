@@ -308,7 +308,9 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     return pick;
   }
   carry.demand.up = 0;
-  carry.demand.expected.up = {};
+  for (Forecast& expected : carry.demand.expected) {
+    expected.up = {};
+  }
   return choose(carry, turn.decoys);
 }
 
@@ -467,16 +469,22 @@ Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
   Session& session = *session_;
   const bool talking =
       parts_.streams.any_talking(&session) || (is_current() && parts_.streams.any_talking(nullptr));
-  Demand demand = session.demand.predict(
-      *session.tunnel, {talking, supply.room, parts_.flows.link, parts_.decoys.round_trip()}, now);
+  const DemandModel::Setting setting{
+      .talking = talking,
+      .supply = supply.room,
+      .link = parts_.flows.link,
+      .round_trip = parts_.decoys.round_trip(),
+      .newcomers = parts_.streams.newcomers(session),
+      .upward_price = price_upward(parts_.decoys.decoys(), dispatcher_.prices()),
+      .forecast_page = dispatcher_.settings().forecast_page};
+  Demand demand = session.demand.predict(*session.tunnel, setting, now);
   if (parts_.shortage.is_hopeless()) {
     const auto worth = static_cast<float>(parts_.shortage.worth_awaiting(*session.tunnel, now));
     demand.down = std::min(demand.down, worth) + static_cast<float>(requests_in_shortage(now));
   }
   // Where room is dear it is no cheaper later, so holding a large upload back would save nothing.
   if (demand.up > kLargeUpload && demand.up > demand.down) {
-    demand.wire_per_useful = std::max(demand.wire_per_useful,
-                                      price_upward(parts_.decoys.decoys(), dispatcher_.prices()));
+    demand.wire_per_useful = std::max(demand.wire_per_useful, setting.upward_price);
   }
   session.seat.price(demand);
   if (now < session.times().hurries_until) {

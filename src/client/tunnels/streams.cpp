@@ -259,6 +259,16 @@ bool Streams::any_talking(const Session* session) const {
   });
 }
 
+Newcomers Streams::newcomers(const Session& session) const {
+  Newcomers counts;
+  for (const auto& [within, id] : session.streams) {
+    const Stream& stream = streams_.at(id);
+    counts.connecting += stream.ready ? 0 : 1;
+    counts.greeting += stream.ready && !stream.unanswered && stream.talking() ? 1 : 0;
+  }
+  return counts;
+}
+
 size_t Streams::writable(StreamId id) {
   const Stream& stream = streams_.at(id);
   return stream.ready ? stream.tunnel().writable(stream.id()) : 0;
@@ -270,7 +280,7 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
     *stream.unanswered += bytes.size();
   }
   stream.tunnel().write(stream.id(), bytes);
-  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.tunnel(),
+  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), !stream.unanswered, stream.tunnel(),
                                            now);
 }
 

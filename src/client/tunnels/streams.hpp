@@ -70,6 +70,7 @@ class Streams {
   [[nodiscard]] bool any_unanswered() const;
   // Whether one of that tunnel's has more to say or to hear. Null stands for those that wait.
   [[nodiscard]] bool any_talking(const Session* session) const;
+  [[nodiscard]] Newcomers newcomers(const Session& session) const;
 
  private:
   // No more bytes than this are taken for a program's way to close, as in TLS.

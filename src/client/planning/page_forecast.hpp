@@ -1,0 +1,43 @@
+#pragma once
+
+// A page's coming demand, and what waiting for it is worth, from its signs. Both were learned from
+// page loads in virtual time by `./run bench fit_pages`: see journal/decisions/page-forecast.md.
+
+#include <functional>
+
+#include "client/planning/page_signs.hpp"
+
+namespace refract::client {
+
+struct Demand;
+
+struct PageWeights {
+  // The forecast has one figure for each of these spans, given by the bins at which they begin.
+  static constexpr std::array<size_t, 9> kSpanBins{0, 2, 5, 8, 11, 14, 17, 20, kBins};
+  static constexpr size_t kSpans = kSpanBins.size() - 1;
+  static constexpr size_t kHidden = 24;
+  // Bytes up and down if little comes, the same if much does, and exchanges.
+  static constexpr size_t kSeries = 5;
+  static constexpr size_t kDials = 22;
+
+  // Each row has a weight for each input, and then a bias.
+  template <size_t kRows, size_t kInputs>
+  using Layer = std::array<std::array<float, kInputs + 1>, kRows>;
+
+  // A network with one hidden layer. It gives the logarithm of each series' sum by each span's end.
+  Layer<kHidden, PageSigns::kCount> hidden;
+  Layer<kSeries * kSpans, kHidden> sums;
+  // The logarithms of the prices and worths, in the order of the Dial enumeration.
+  // A browser's page has more waves and far more bytes upward than another program's, so each has
+  // its own. A browser shows by its large hellos.
+  std::array<Layer<kDials, PageSigns::kOfWorth>, 2> dials;
+};
+
+extern const PageWeights kLearnedPageWeights;
+
+// Fills in what `demand` expects, and its prices and worths.
+void forecast_page(const PageWeights& weights, const PageSigns& signs, Demand& demand);
+void forecast_page_as_learned(const PageSigns& signs, Demand& demand);
+using PageForecaster = std::function<void(const PageSigns&, Demand&)>;
+
+}  // namespace refract::client
