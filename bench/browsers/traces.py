@@ -23,9 +23,9 @@ _FOLDER = Path(__file__).parent.parent / "traces"
 _WAY, _LINK = "shadowsocks", "good"
 # Bytes with TLS. How many images and scripts that block nothing may be under way at once. The time
 # that it takes to act on an answer, and for which it keeps a connection that HTTP/2 does not need.
-# Only `lag_ms` and Chromium's `delayable` are fitted: see journal/decisions/browser-bed.md.
+# Only `lag_ms` is fitted: see journal/decisions/browser-bed.md.
 HABITS = {
-    "chromium": {"hello": 1990, "http1_request": 590, "http2_request": 60, "delayable": 7,
+    "chromium": {"hello": 1990, "http1_request": 590, "http2_request": 60, "delayable": 1000,
                  "lag_ms": 35, "spare_lasts_ms": 60_000},
     "firefox": {"hello": 1909, "http1_request": 470, "http2_request": 70, "delayable": 1000,
                 "lag_ms": 35, "spare_lasts_ms": 0}}

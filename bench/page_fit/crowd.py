@@ -8,24 +8,20 @@ from bench import model
 from bench.browsers import traces, ways
 from bench.users import Line
 from lab import profiles
-from lab.plan import Options
 from lab.runtime import lab_name
 
 PAGES = 12
 # Budgets are for a page of this size.
 USUAL_PAGE = 2.2e6
-_STATIONS = {**ways.STATIONS, "libcurl": Options(visits=120)}
-# These begin as a page does, so the forecast must know them too.
+# A browser's other uses begin as a page does, so the forecast must know them too.
 _OTHER_USES = (("poll", 10), ("download", 300_000), ("download", 5_000_000), ("upload", 100_000),
                ("upload", 1_000_000), ("copy", 1_000_000), ("talk", 8), ("video", 0),
-               ("crashes", 2))
+               ("browse", 6))
 
 
 @dataclass(frozen=True)
 class Kind:
     station: str
-    # Otherwise lab-web loads the pages.
-    browser: bool
     # With none, it is drawn.
     link: str
     routes: str
@@ -42,16 +38,12 @@ class Kind:
 
 # The dearest to model come first.
 KINDS = (
-    Kind("surveyed", True, "poor", "symmetric", 1, 12, 0, 4.54, 68, 0.06, 0.002),
-    Kind("surveyed", True, "", "mixed", 2, 2.6, 0.45, 5.36, 49, 0.16, 0.006),
-    Kind("surveyed", True, "good", "symmetric", 7, 2.3, 0.45, 5.87, 44, 0.14, 0.01),
-    Kind("surveyed", False, "", "symmetric", 2, 2.9, 0.75, 4.36, 33, 0.28, 0.005),
-    Kind("five", True, "poor", "symmetric", 2, 12, 0, 4.31, 14.6, 0.06, 0.002),
-    Kind("libcurl", False, "poor", "symmetric", 1, 12, 0, 4.27, 13.3, 0.08, 0.002),
-    Kind("five", True, "", "mixed", 4, 2.6, 0.45, 7.75, 23.5, 0.19, 0.004),
-    Kind("libcurl", False, "", "mixed", 3, 2.9, 0.75, 5.57, 12.5, 0.26, 0.008),
-    Kind("five", True, "good", "symmetric", 12, 2.3, 0.45, 4.75, 14.1, 0.19, 0.004),
-    Kind("libcurl", False, "", "symmetric", 12, 2.7, 0.75, 4.23, 11.4, 0.3, 0.01))
+    Kind("surveyed", "poor", "symmetric", 1, 12, 0, 4.5, 62, 0.06, 0.003),
+    Kind("surveyed", "", "mixed", 3, 2.6, 0.45, 5.6, 54, 0.1, 0.015),
+    Kind("surveyed", "good", "symmetric", 10, 2.3, 0.45, 6, 50, 0.06, 0.02),
+    Kind("five", "poor", "symmetric", 3, 12, 0, 4.4, 15, 0.06, 0.002),
+    Kind("five", "", "mixed", 5, 2.6, 0.45, 7.9, 24, 0.14, 0.003),
+    Kind("five", "good", "symmetric", 14, 2.3, 0.45, 5, 15, 0.17, 0.003))
 
 
 def _habits(dice: random.Random) -> Line:
@@ -66,12 +58,12 @@ class Crowd:
     def __init__(self, seed: int) -> None:
         self._dice = random.Random(seed)
         self._profiles: dict[str, dict[str, Path]] = {
-            name: profiles.learned(lab_name(), options) for name, options in _STATIONS.items()}
+            name: profiles.learned(lab_name(), options) for name, options in ways.STATIONS.items()}
         self._debians = [site for browser in traces.HABITS
                          for site in traces.read(browser, "tuning") if len(site[0]["http2"]) == 1]
 
     def _users(self, station: str, count: int, link: str, routes: str) -> list[Line]:
-        options = replace(_STATIONS[station], seed=self._dice.randrange(10**6, 10**9),
+        options = replace(ways.STATIONS[station], seed=self._dice.randrange(10**6, 10**9),
                           links=(link,) if link else (), routes=routes)
         return [{**user, "scheduler": "forecast"}
                 for user in model.users(options, count, self._profiles[station])]
@@ -81,16 +73,14 @@ class Crowd:
         dice = self._dice
         sites = [site for _ in range(2 * times) for site in traces.drawn(dice.randrange(10**9))]
         sites += dice.choices(self._debians, k=len(sites) // 5)
-
-        def activity(kind: Kind) -> Line:
-            tour = [page for site in dice.sample(sites, PAGES // 2) for page in site]
-            return ({"activity": "replay", "session": {"habits": _habits(dice), "tour": tour}}
-                    if kind.browser else {"activity": "browse", "amount": PAGES})
-
-        return [(kind, user | activity(kind)) for kind in KINDS
-                for user in self._users(kind.station, times * kind.users, kind.link, kind.routes)]
+        return [(kind, {**user, "activity": "replay", "session": {
+            "habits": _habits(dice),
+            "tour": [page for site in dice.sample(sites, PAGES // 2) for page in site]}})
+            for kind in KINDS
+            for user in self._users(kind.station, times * kind.users, kind.link, kind.routes)]
 
     def others(self, times: int) -> list[Line]:
-        return [{**user, "activity": activity, "amount": amount, "interval_ms": 3000}
-                for station in _STATIONS for activity, amount in _OTHER_USES
+        return [{**user, "activity": activity, "amount": amount, "interval_ms": 3000,
+                 "hello": traces.HABITS["chromium"]["hello"]}
+                for station in ways.STATIONS for activity, amount in _OTHER_USES
                 for user in self._users(station, times, "", "symmetric")]

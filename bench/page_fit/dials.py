@@ -19,9 +19,9 @@ from bench.users import Line
 
 # The usual value of each sign that moves the dials, and how far a weight of it is tried.
 _USUAL = numpy.array([2.2, 1.8, 2.2, 0.9, 2.6, 0.9, 0.5])
-_STEPS = 0.12 / numpy.array([0.8, 1.3, 1.3, 1.3, 0.7, 0.8, 0.6])
-_BIAS_STEP = 0.3
-_RATE = 20
+_STEPS = 0.1 / numpy.array([0.8, 1.3, 1.3, 1.3, 0.7, 0.8, 0.6])
+_BIAS_STEP = 0.25
+_RATE = 12
 _LARGEST_DIFFERENCE = 0.7
 _FAILED_SECONDS = 100
 
@@ -53,8 +53,6 @@ def fit(weights: Weights, crowd: Crowd, steps: int, seed: int) -> Weights:
     for step in range(steps):
         users = crowd.browsing()
         noise = dice.standard_normal((len(users), PAGES, *dials.shape), numpy.float32)
-        for (kind, _), own in zip(users, noise):
-            own[:, int(not kind.browser)] = 0
         answers = model.play([
             {**user, "weights": weights.for_model(),
              "dials": [[rows(dials + move), rows(dials - move)] for move in moves]}

@@ -29,6 +29,7 @@ std::vector<Site> sites_of(const json& task) {
 
 User::Lines act(User user, const json& task) {
   const std::string activity = task["activity"];
+  user.hello = task.value("hello", user.hello);
   const web::Dice dice(task["user"].get<std::string>());
   if (activity == "browse" || activity == "linger") {
     return user.browse(task["seed"], dice, task["amount"], activity == "linger");
@@ -85,9 +86,11 @@ json run(const json& task) {
 
   crypto::Random random(seed);
   json answer;
-  answer["lines"] = act({world, task["scheduler"] == "direct"
-                                    ? direct(world, milliseconds(task["round_trip_ms"]), random)
-                                    : proxied(world, std::bind_front(&Trainer::note_written, &trainer)), std::bind_front(&Trainer::load, &trainer)},
+  answer["lines"] = act({world,
+                         task["scheduler"] == "direct"
+                             ? direct(world, milliseconds(task["round_trip_ms"]), random)
+                             : proxied(world, std::bind_front(&Trainer::note_written, &trainer)),
+                         std::bind_front(&Trainer::load, &trainer)},
                         task);
   world.run(1s);
   rest();

@@ -10,7 +10,6 @@ namespace {
 double to_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 
 // libcurl's and nginx's bytes, with TLS and HTTP/2.
-constexpr size_t kHello = 517;
 constexpr size_t kServerFlight = 1500;
 constexpr size_t kPreface = 450;
 constexpr size_t kTickets = 650;
@@ -32,7 +31,7 @@ void User::start(const web::Request& request) {
   Host& host = hosts_[request.host];
   if (!host.connection) {
     host.connection = dial_(request.host);
-    host.connection->ask(kHello, kServerFlight, [this, &host] {
+    host.connection->ask(hello, kServerFlight, [this, &host] {
       host.secured = true;
       host.connection->ask(kPreface, kTickets, [] {});
       std::ranges::for_each(host.waiting, [this](const auto& waiting) { start(waiting); });

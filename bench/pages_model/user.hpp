@@ -20,6 +20,9 @@ class User {
   User(client::World& world, Dialer dial, Loader loader)
       : world_(world), dial_(std::move(dial)), loader_(std::move(loader)) {}
 
+  // The size of its TLS hellos, which is libcurl's unless it is set.
+  size_t hello = 517;
+
   // A browser that `lingers` keeps its connections open while its user reads.
   Lines browse(uint64_t seed, web::Dice dice, size_t pages, bool lingers);
   // A real browser's habits, and the traces of the pages that it loads.

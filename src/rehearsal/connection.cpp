@@ -52,7 +52,9 @@ class Direct : public Connection {
 class Proxied : public Connection, public std::enable_shared_from_this<Proxied> {
  public:
   Proxied(World& world, const tunnel::Destination& destination, Tally written)
-      : world_(world), written_(std::move(written)), id_(world.client().open(destination, world.now())) {}
+      : world_(world),
+        written_(std::move(written)),
+        id_(world.client().open(destination, world.now())) {}
   ~Proxied() override {
     if (world_.client().writable(id_) > 0) {
       world_.client().write(id_, zeros(kGoodbye), world_.now());

@@ -1,6 +1,8 @@
 #include "client/planning/demand.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include "crypto/random.hpp"
 
 namespace refract::client {
 namespace {
@@ -16,7 +18,7 @@ class DemandTest : public testing::Test {
   }
 
   void exchange(size_t answer) {
-    model_.wrote(kHost, 100, false, tunnel_, now_);
+    model_.wrote(kHost, 100, {}, tunnel_, now_);
     now_ += 200ms;
     announce(stream_, extent_ += answer);
     patience();
@@ -81,7 +83,7 @@ TEST_F(DemandTest, WavesFromSeveralHostsAreNoVideo) {
   const auto is_video = [&](int hosts) {
     for (int round = 0; round < 4; ++round) {
       for (int host = 1; host < hosts; ++host) {
-        model_.wrote(std::to_string(host), 100, false, tunnel_, now_);
+        model_.wrote(std::to_string(host), 100, {}, tunnel_, now_);
       }
       const uint64_t from = extent_;
       exchange(300'000);
@@ -95,6 +97,53 @@ TEST_F(DemandTest, WavesFromSeveralHostsAreNoVideo) {
   EXPECT_FALSE(is_video(3));
 }
 
+TEST_F(DemandTest, ABurstIsABrowsersOnceItsStreamsWriteInIt) {
+  const auto is_learned = [&](std::initializer_list<size_t> hellos) {
+    now_ += 1min;
+    for (const size_t hello : hellos) {
+      model_.wrote(kHost, 20'000, {hello, true}, tunnel_, now_);
+    }
+    bool asked = false;
+    const auto forecast = [&](const PageSigns&, Demand&) { asked = true; };
+    model_.predict(tunnel_, {true, {}, {}, 80ms, {}, 0, forecast}, now_);
+    return asked;
+  };
+  EXPECT_TRUE(is_learned({1990}));
+  EXPECT_FALSE(is_learned({517})) << "another program";
+  EXPECT_FALSE(is_learned({50'000})) << "an upload with no TLS";
+  EXPECT_TRUE(is_learned({517, 1990, 517})) << "a page beside another program";
+}
+
+TEST_F(DemandTest, ABrowserThatDialsGetsRoomForItsHellosButOneThatHangsUpGetsNone) {
+  const auto within_a_second = [&](Series Forecast::* way) {
+    const Newcomers dialling{.connecting = tunnel_.stream_count()};
+    return total(model_.predict(tunnel_, {true, {}, {}, 80ms, dialling}, now_).expected[1].*way,
+                 1s);
+  };
+  model_.wrote(kHost, 24, {1990, true}, tunnel_, now_);
+  EXPECT_LT(within_a_second(&Forecast::down), 10'000);
+  const float for_none = within_a_second(&Forecast::up);
+  for (int count = 0; count < 8; ++count) {
+    open();
+  }
+  EXPECT_GT(within_a_second(&Forecast::up), for_none + 2000);
+}
+
+TEST(PageForecast, StaysFiniteAndPositiveWhateverTheSigns) {
+  crypto::Random random(1);
+  for (int round = 0; round < 2000; ++round) {
+    PageSigns signs;
+    for (size_t sign = 0; sign < PageSigns::kCount; ++sign) {
+      signs.set(static_cast<PageSigns::Sign>(sign), random.below(2) == 0 ? -1 : INFINITY, 1);
+    }
+    Demand demand;
+    forecast_page_as_learned(signs, demand);
+    ASSERT_LT(total(demand.expected[1].down), 50e6);
+    ASSERT_GE(std::ranges::min(demand.expected[0].up), 0);
+    ASSERT_THAT(demand.patience, testing::AllOf(testing::Gt(0.02), testing::Lt(200)));
+  }
+}
+
 TEST_F(DemandTest, TheLateWaveOfALargePageIsNotTakenForADownload) {
   for (int count = 0; count < 4; ++count) {
     open();
@@ -105,7 +154,7 @@ TEST_F(DemandTest, TheLateWaveOfALargePageIsNotTakenForADownload) {
     predict();
   }
   announce(stream_, 5'000'000);
-  EXPECT_LT(total(predict().expected.back().down), 100'000);
+  EXPECT_LT(total(predict().expected.back().down), 55'000);
 }
 
 TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
@@ -133,7 +182,7 @@ TEST_F(DemandTest, RoomIsOrderedAheadForABatchButNotForAVideo) {
       tunnel_.consume(stream_, 150'000);
       now_ += pause;
     }
-    model_.wrote(kHost, 100, false, tunnel_, now_);
+    model_.wrote(kHost, 100, {}, tunnel_, now_);
     return total(predict().expected.back().down);
   };
   open();

@@ -130,7 +130,8 @@ std::optional<Pick> best_decoy(const Decoys& decoys, Score score) {
 }
 
 float charged_bytes(const Demand& demand, float bytes, const Prices& prices) {
-  return bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + prices.flow_bytes + demand.flow_surcharge;
+  return bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + prices.flow_bytes +
+         demand.flow_surcharge;
 }
 
 // The seconds that a byte costs if it is left to a later visit.

@@ -1,5 +1,5 @@
-// Tells what kind of traffic a burst is. A page's demand is left to page_forecast.hpp, and the
-// figures for the other kinds come from journal/decisions/scheduler.md.
+// The figures here were fitted to lab-web's pages and transfers: see
+// journal/decisions/scheduler.md. A browser's page is left to page_forecast.hpp.
 
 #include "client/planning/demand.hpp"
 
@@ -14,22 +14,65 @@ struct Guess {
   float span;
 };
 
-// Of the bytes downward that a guess names, these shares come if little does, and if much does.
+// Of the bytes downward that are guessed, these shares come if little does, and if much does.
 constexpr std::array kShares{0.22F, 0.55F};
-constexpr float kUsualRoundTrip = 0.08F;
 
-// A host of which nothing is known may serve pages of any size.
+// A new stream is most often a TLS connection, so a request follows its handshake.
+constexpr Guess kRequest{510, 1.8F, 0.87F};
+constexpr size_t kMostOpened = 16;
+// A burst begins with a few exchanges, which fetch a document. That names further objects. Their
+// span is long, since room that a visit brings seconds later may serve a later wave.
+constexpr Guess kOpening{3.8F, 1.3F, 8.8F};
+constexpr Guess kObjects{800e3, 9.5F, 28};
+// The more of a page has come, the less of that is still to come.
+constexpr float kFirstWave = 1.6e6;
+// An answer follows what a program wrote, and often the program's next word follows that.
+constexpr Guess kRejoinder{0.45F, 0.6F, 1.2F};
+constexpr float kLastRejoinder = 5e6;
+// Once a wave of objects is through, the browser asks for the next. For each byte so far.
+constexpr Guess kNextWave{1.2F, 0.78F, 6.5F};
+// The larger a page has grown, the less likely is another wave.
+constexpr float kLastWave = 690e3;
+// A backlog gets this share of the link in the end, whatever room there is for it yet.
+constexpr float kLeastShare = 0.35F;
+// Exchanges a second while there is a backlog, which needs acknowledgements and credit.
+constexpr float kBacklogExchanges = 0.078F;
+// Times are in round trips of this length, and only in part in the real ones.
+constexpr float kUsualRoundTrip = 0.08F;
+constexpr float kRealShare = 0.25F;
+
+// A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
 constexpr float kWholePage = 1e6;
-// A page is late once the bytes in sight, at this rate, would end it after so many seconds.
+// A page's user waits for its last byte, however few are before that.
+constexpr Worth kPageWorth{{1.6F, 770, 0.69F}, {2.8F, 180e3, 0.8F}, 0, {3.6F, 930}, {0.9F, 14e3}};
+// A visit that starts later cannot bring room within so many round trips.
+constexpr float kLeadTime = 7;
+constexpr float kPagePatience = 1;
+// Haste is spent on pages that can still be quick. A second matters less once the bytes in sight,
+// at this rate, would end a page after so many seconds.
 constexpr float kPageRate = 1.8e6;
+constexpr float kSlowPage = 2.6F;
+constexpr float kSlowPatience = 3;
+// For a browser's page that begins here, and by degrees.
 constexpr float kLatePage = 2;
+// A slow page waits for the later scenes of visits that are paid for. After so many seconds they
+// are over, and what is left is worth as much as any backlog.
+constexpr float kOldPage = 7;
+constexpr float kPageWire = 2.5F;
 constexpr float kMostPageWire = 8;
+// The guesses overrate light visits, many of which would serve the same few exchanges.
+constexpr float kPageSurcharge = 1.4F;
+// Cover for a page that is far smaller than a visit would be many times its size.
+constexpr float kTinyPage = 100e3;
+constexpr float kTinyPatience = 2;
 
 constexpr Duration kQuietAfter = 3s;
 // A stream that opens after this much quiet is for the next page.
 constexpr Duration kBetweenPages = 1s;
-// A stream that opens this late in a burst is for the next page, though the user never paused.
+// A stream that opens this late in a burst, is for the next page, though the user never paused. So
+// is one after so many, unless a browser opens them.
 constexpr Duration kLongestPage = 10s;
+constexpr size_t kMostPageStreams = 16;
 constexpr Duration kWaveLife = 650ms;
 constexpr float kLastWords = 1000;
 // An answer this small is a push, to which no reply is expected.
@@ -84,9 +127,9 @@ constexpr Guess kMoreOfBatch{3e6, 3, 16};
 constexpr Guess kBatchExchanges{4, 0, 16};
 
 // Adds `times` the guess, whose sign comes in `sign` seconds. What is past is dropped.
-void spread(Series& series, const Guess& guess, float times, float sign) {
-  const float from = sign + guess.from * kUsualRoundTrip;
-  const float span = guess.span * kUsualRoundTrip;
+void spread(Series& series, const Guess& guess, float times, float sign, float round_trip) {
+  const float from = sign + guess.from * round_trip;
+  const float span = guess.span * round_trip;
   for (size_t bin = 0; bin < kBins; ++bin) {
     const float within = std::min(start_of(bin + 1), from + span) - std::max(start_of(bin), from);
     series[bin] += times * guess.amount * std::max(within, 0.0F) / span;
@@ -94,13 +137,20 @@ void spread(Series& series, const Guess& guess, float times, float sign) {
 }
 
 void expect_steadily(Series& series, float per_second, float seconds) {
-  spread(series, {per_second * seconds, 0, seconds / kUsualRoundTrip}, 1, 0);
+  spread(series, {per_second * seconds, 0, 1}, 1, 0, std::max(seconds, width_of(0)));
 }
 
-void expect_down(Demand& demand, const Guess& guess, float times, float sign) {
-  for (size_t index = 0; index < kShares.size(); ++index) {
-    spread(demand.expected[index].down, guess, times * kShares[index], sign);
+// In how many seconds the known backlog will have come.
+float through_in(const Demand& demand, const Series& room) {
+  float left = demand.down;
+  float seconds = 0;
+  for (size_t bin = 0; bin < kBins && left > 0; ++bin) {
+    const float link = demand.link_down * width_of(bin);
+    const float served = std::min(std::max(room[bin], kLeastShare * link), link);
+    seconds += width_of(bin) * std::min(left / served, 1.0F);
+    left -= served;
   }
+  return seconds;
 }
 
 // In how many seconds there will have been room for `backlog`.
@@ -112,6 +162,16 @@ float lasts(float backlog, const Series& room) {
   return seconds;
 }
 
+std::array<Forecast, 2> outcomes_of(const Forecast& guessed) {
+  std::array outcomes{guessed, guessed};
+  for (size_t index = 0; index < kShares.size(); ++index) {
+    for (float& bytes : outcomes[index].down) {
+      bytes *= kShares[index];
+    }
+  }
+  return outcomes;
+}
+
 }  // namespace
 
 DemandModel::DemandModel(std::shared_ptr<History> history)
@@ -119,27 +179,33 @@ DemandModel::DemandModel(std::shared_ptr<History> history)
 
 void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
                                 Instant now) {
-  if ((now - last_active_ > kBetweenPages || now - burst_.began > kLongestPage) &&
+  if ((now - last_active_ > kBetweenPages || now - burst_.began > kLongestPage ||
+       (burst_.streams == kMostPageStreams && !burst_.is_browsers)) &&
       !is_small_talk()) {
     begin_burst(host, tunnel, now);
   }
   spoke(host, tunnel, now);
-  opened_before_ = std::exchange(last_opened_, now);
-  openings_.add(1, now);
+  if (opened_.size() == kMostOpened) {
+    opened_.pop_front();
+  }
+  opened_.push_back(now);
   opened_in_round_ = true;
+  openings_.add(1, now);
   ++burst_.streams;
 }
 
-void DemandModel::wrote(const std::string& host, size_t bytes, bool is_hello, const tunnel::Tunnel& tunnel,
-                        Instant now) {
+void DemandModel::wrote(const std::string& host, size_t bytes, const Hello& hello,
+                        const tunnel::Tunnel& tunnel, Instant now) {
   const bool apart = now - last_spoke_ > kTick;
   const bool is_prompt = now - last_answered_ < kPrompt;
   spoke(host, tunnel, now);
   const auto amount = static_cast<float>(bytes);
+  if (bytes > 0) {
+    burst_.is_browsers = hello.is_browsers() || (burst_.is_browsers && burst_.up > 0);
+  }
   burst_.up += amount;
   writes_.add(amount, now);
-  (is_hello ? hellos_ : requests_).add(amount, now);
-  hello_size_ = is_hello && bytes > 0 ? amount : hello_size_;
+  (hello.is_answered ? requests_ : hellos_).add(amount, now);
   if (tunnel.unsent() <= bytes) {
     sending_since_ = now;
   }
@@ -161,7 +227,7 @@ void DemandModel::wrote(const std::string& host, size_t bytes, bool is_hello, co
 void DemandModel::spoke(const std::string& host, const tunnel::Tunnel& tunnel, Instant now) {
   const bool paused = now - last_active_ >= kQuietAfter;
   const bool drawn_out = burst_.up + burst_.down < kSmallTalk && now - burst_.began > kTalkLength &&
-                         now - last_opened_ > kTalkLength;
+                         (opened_.empty() || now - opened_.back() > kTalkLength);
   if (paused || drawn_out || (is_small_talk() && host != burst_.host)) {
     begin_burst(host, tunnel, now);
   }
@@ -179,7 +245,7 @@ void DemandModel::begin_burst(const std::string& host, const tunnel::Tunnel& tun
   observe(tunnel, now);
   batch_ = 0;
   const auto before = history_->bytes_of(host);
-  burst_ = {host, now, before.value_or(kWholePage), before.has_value()};
+  burst_ = {host, now, before.value_or(kWholePage), before.has_value(), burst_.is_browsers};
   last_active_ = now;
 }
 
@@ -217,7 +283,7 @@ bool DemandModel::spans_hosts(Instant now) const {
 // A large object is part of a page if streams were opened for others lately.
 bool DemandModel::is_bulk(Instant now) const {
   const bool in_page =
-      burst_.streams > kBulkStreams && now - opened_before_ < kPageSpan;
+      burst_.streams > kBulkStreams && now - opened_[opened_.size() - kBulkStreams] < kPageSpan;
   const float least_down = burst_.turns >= kLoginTurns ? kLoginBytes : kBulkDown;
   return !in_page && !spans_hosts(now) && (burst_.down > least_down || burst_.up > kBulkUp);
 }
@@ -237,16 +303,20 @@ Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting
   } else if (rounds_.at(now) > kVideoRounds && demand.up < kPushBytes && !spans_hosts(now)) {
     demand.most_thrift = kVideoThrift;
     const float asked = ratio(last_spoke_ - now, 1s);
-    spread(demand.exchanges, kNextSegment, 1, asked);
+    spread(demand.exchanges, kNextSegment, 1, asked, kUsualRoundTrip);
     if (batch_ >= kBatchRounds) {
-      spread(demand.exchanges, kBatchExchanges, 1, asked);
-      expect_down(demand, kMoreOfBatch, 1, asked);
+      spread(demand.exchanges, kBatchExchanges, 1, asked, kUsualRoundTrip);
+      Forecast guessed;
+      spread(guessed.down, kMoreOfBatch, 1, asked, kUsualRoundTrip);
+      demand.expected = outcomes_of(guessed);
     }
   } else if (is_bulk(now)) {
     expect_bulk(demand, now);
-  } else {
+  } else if (burst_.is_browsers) {
     demand.most_wire_per_useful = kMostPageWire;
     setting.forecast_page(signs(demand, setting, now), demand);
+  } else {
+    expect_page(demand, setting, now);
   }
   return demand;
 }
@@ -276,7 +346,6 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   signs.set(kAge, age, 0.15F);
   signs.set(kAnnounced, burst_.down, 50e3);
   signs.set(kWritten, burst_.up, 1000);
-  signs.set(kHelloSize, std::min(hello_size_, 2000.0F), 500);
   signs.set(kAwaited, demand.down, 30e3);
   signs.set(kLinkRate, std::min(demand.link_down, 12e6F), 400e3);
   signs.set(kUpwardPrice, std::min(setting.upward_price, 100.0F), 4);
@@ -300,19 +369,56 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   return signs;
 }
 
+void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant now) const {
+  const float size = std::max(burst_.expected, burst_.up + burst_.down);
+  const float weight = std::min(size / kWholePage, 1.0F);
+  const float round_trip = std::lerp(kUsualRoundTrip, ratio(setting.round_trip, 1s), kRealShare);
+  const auto expect = [&](Series& series, const Guess& guess, float times, Instant sign) {
+    spread(series, guess, times, ratio(sign - now, 1s), round_trip);
+  };
+  Forecast guessed;
+  for (const Instant opened : opened_) {
+    expect(guessed.up, kRequest, 1, opened);
+  }
+  expect(demand.exchanges, kOpening, 1, burst_.began);
+  expect(guessed.down, kObjects, weight * std::exp(-burst_.down / kFirstWave), burst_.began);
+  expect(demand.exchanges, kRejoinder, std::exp(-burst_.down / kLastRejoinder), last_spoke_);
+  if (demand.down > kPushBytes) {
+    const float end = through_in(demand, setting.supply.down);
+    const float chance = std::exp(-burst_.down / kLastWave);
+    expect_steadily(demand.exchanges, kBacklogExchanges, end);
+    spread(guessed.down, kNextWave, chance * burst_.down, end, round_trip);
+  }
+  demand.expected = outcomes_of(guessed);
+  demand.wire_per_useful = kPageWire;
+  demand.surcharge = kPageSurcharge;
+  if (size < kTinyPage) {
+    demand.patience = kTinyPatience;
+    return;
+  }
+  demand.most_wire_per_useful = kMostPageWire;
+  const float age = ratio(now - burst_.began, 1s);
+  if (age < kOldPage) {
+    demand.worth = kPageWorth;
+    demand.worth.fades_from = kLeadTime * ratio(setting.round_trip, 1s);
+  }
+  const bool is_slow = age + demand.down / kPageRate > kSlowPage;
+  demand.patience = is_slow ? kSlowPatience : kPagePatience;
+}
+
 void DemandModel::expect_bulk(Demand& demand, Instant now) const {
   const bool upward = burst_.up > burst_.down;
   demand.patience = upward ? kUploadPatience : kDownloadPatience;
   demand.wire_per_useful = kBulkWire;
+  Forecast guessed;
   if (upward) {
     demand.link_up *= kUploadExcess;
-    for (Forecast& expected : demand.expected) {
-      spread(expected.up, kMoreUp, writes_.at(now), 0);
-    }
+    spread(guessed.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
   } else {
     demand.link_down *= kDownloadExcess;
-    expect_down(demand, kMoreDown, wave_.at(now), 0);
+    spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
   }
+  demand.expected = outcomes_of(guessed);
   const float fading = std::exp(-ratio(now - last_active_, kWaveLife));
   expect_steadily(demand.exchanges, fading * (upward ? kUploadExchanges : kDownloadExchanges), 1);
 }
@@ -325,7 +431,7 @@ bool DemandModel::quiet(const tunnel::Tunnel& tunnel, Instant now) const {
 bool DemandModel::can_wait(const tunnel::Tunnel& tunnel, Instant now) const {
   return (is_small_talk() || (now - last_active_ >= kQuietAfter && tunnel.unsent() == 0)) &&
          static_cast<float>(std::max(tunnel.unsent(), tunnel.awaited())) <= kPushBytes &&
-         keys_.at(now) <= kTyping && now - last_opened_ > kLongestPage;
+         keys_.at(now) <= kTyping && (opened_.empty() || now - opened_.back() > kLongestPage);
 }
 
 bool DemandModel::chatting(Instant now) const { return lines_.at(now) > kChatting; }

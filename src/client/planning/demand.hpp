@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cmath>
+#include <deque>
 
 #include "client/fading.hpp"
 #include "client/planning/history.hpp"
@@ -64,6 +65,15 @@ struct Demand {
   float link_down = 0;
 };
 
+// What a program writes to a stream before its first answer.
+struct Hello {
+  size_t bytes = 0;
+  bool is_answered = false;
+
+  // A browser's TLS hello has a post-quantum key, and is several times as long as most others.
+  [[nodiscard]] bool is_browsers() const { return bytes >= 1400 && bytes <= 2800; }
+};
+
 // The streams of a tunnel that have yet to be of use.
 struct Newcomers {
   // The relay has not confirmed them.
@@ -94,8 +104,8 @@ class DemandModel {
   explicit DemandModel(std::shared_ptr<History> history);
 
   void opened_stream(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
-  // A stream's bytes before its first answer are a hello.
-  void wrote(const std::string& host, size_t bytes, bool is_hello, const tunnel::Tunnel& tunnel, Instant now);
+  void wrote(const std::string& host, size_t bytes, const Hello& hello,
+             const tunnel::Tunnel& tunnel, Instant now);
 
   Demand predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now);
   // Nothing is waiting or expected.
@@ -113,6 +123,8 @@ class DemandModel {
     // What that host's bursts have lately come to, if it is known.
     float expected = 0;
     bool is_known = false;
+    // A browser has written in it. Until anything is written, the last burst stands for it.
+    bool is_browsers = false;
     float up = 0;
     float down = 0;
     size_t streams = 0;
@@ -128,13 +140,13 @@ class DemandModel {
   [[nodiscard]] bool is_bulk(Instant now) const;
   void expect_talk(Demand& demand, const Setting& setting, Instant now) const;
   [[nodiscard]] PageSigns signs(const Demand& demand, const Setting& setting, Instant now) const;
+  void expect_page(Demand& demand, const Setting& setting, Instant now) const;
   void expect_bulk(Demand& demand, Instant now) const;
 
   std::shared_ptr<History> history_;
   Burst burst_;
-  // When the last stream was opened, and the one before it.
-  Instant last_opened_{};
-  Instant opened_before_{};
+  // When the latest streams were opened.
+  std::deque<Instant> opened_;
   // The hosts that were spoken to last, and when. The latest is first.
   std::array<std::pair<std::string, Instant>, 3> hosts_;
   Instant last_spoke_{};
@@ -163,8 +175,6 @@ class DemandModel {
   Recent announcements_;
   Recent arrivals_;
   uint64_t received_ = 0;
-  // Of the last hello. A browser's are several times as large as other programs'.
-  float hello_size_ = 0;
 };
 
 }  // namespace refract::client

@@ -13,8 +13,6 @@ constexpr float kUpUnit = 300;
 constexpr float kDownUnit = 10e3;
 // No output stands for more than e to this power of its unit.
 constexpr float kLargestSum = 6.5F;
-// As a sign: 1,500 bytes.
-constexpr float kBrowsersHello = 1.39F;
 
 enum Dial : uint8_t {
   kPatience,
@@ -45,7 +43,7 @@ static_assert(kExchangeReach + 1 == PageWeights::kDials);
 
 template <size_t kRows, size_t kColumns>
 std::array<float, kRows> through(const std::array<std::array<float, kColumns>, kRows>& layer,
-                               std::span<const float> inputs) {
+                                 std::span<const float> inputs) {
   std::array<float, kRows> outputs{};
   std::ranges::transform(layer, outputs.begin(), [&](const auto& row) {
     return std::inner_product(row.begin(), row.end() - 1, inputs.begin(), row.back());
@@ -81,7 +79,7 @@ void forecast_page(const PageWeights& weights, const PageSigns& signs, Demand& d
   const auto series = [&](size_t number, float unit, float reach) {
     return series_of(std::span(sums).subspan(number * kSpans, kSpans), unit, reach);
   };
-  auto dials = through(weights.dials[signs.values[PageSigns::kHelloSize] > kBrowsersHello ? 1 : 0], signs.values);
+  auto dials = through(weights.dials, signs.values);
   std::ranges::transform(dials, dials.begin(), [](float each) { return std::exp(each); });
 
   demand.expected = {{{series(0, kUpUnit * dials[kLittleUp], dials[kUpReach]),

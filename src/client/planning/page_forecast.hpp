@@ -1,7 +1,8 @@
 #pragma once
 
-// A page's coming demand, and what waiting for it is worth, from its signs. Both were learned from
-// page loads in virtual time by `./run bench fit_pages`: see journal/decisions/page-forecast.md.
+// The coming demand of a browser's page, and what waiting for it is worth, from its signs. Both
+// were learned from page loads in virtual time by `./run bench fit_pages`: see
+// journal/decisions/page-forecast.md.
 
 #include <functional>
 
@@ -28,9 +29,7 @@ struct PageWeights {
   Layer<kHidden, PageSigns::kCount> hidden;
   Layer<kSeries * kSpans, kHidden> sums;
   // The logarithms of the prices and worths, in the order of the Dial enumeration.
-  // A browser's page has more waves and far more bytes upward than another program's, so each has
-  // its own. A browser shows by its large hellos.
-  std::array<Layer<kDials, PageSigns::kOfWorth>, 2> dials;
+  Layer<kDials, PageSigns::kOfWorth> dials;
 };
 
 extern const PageWeights kLearnedPageWeights;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the client can see of a page that is loading: sizes, counts and times, and never contents.
+// What the client can see of a browser's page: sizes, counts and times, and never contents.
 
 #include "client/fading.hpp"
 
@@ -18,7 +18,6 @@ struct PageSigns {
     kUpwardPrice,
     kLateness,
 
-    kHelloSize,
     kRoundTrip,
     kUnsent,
     kUnsentLasts,
@@ -42,7 +41,7 @@ struct PageSigns {
     kReceivedLately,
     kCount
   };
-  static constexpr size_t kOfWorth = kHelloSize;
+  static constexpr size_t kOfWorth = kRoundTrip;
 
   // Amounts far below `unit` count as none. Those far above it all count alike, so that the
   // forecast is never asked about what it has not seen.

@@ -264,7 +264,7 @@ Newcomers Streams::newcomers(const Session& session) const {
   for (const auto& [within, id] : session.streams) {
     const Stream& stream = streams_.at(id);
     counts.connecting += stream.ready ? 0 : 1;
-    counts.greeting += stream.ready && !stream.unanswered && stream.talking() ? 1 : 0;
+    counts.greeting += stream.ready && !stream.hello.is_answered && stream.talking() ? 1 : 0;
   }
   return counts;
 }
@@ -276,12 +276,11 @@ size_t Streams::writable(StreamId id) {
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
   Stream& stream = streams_.at(id);
-  if (stream.unanswered) {
-    *stream.unanswered += bytes.size();
-  }
+  stream.hello.bytes += stream.hello.is_answered ? 0 : bytes.size();
+  stream.unanswered += bytes.size();
   stream.tunnel().write(stream.id(), bytes);
-  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), !stream.unanswered, stream.tunnel(),
-                                           now);
+  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.hello,
+                                           stream.tunnel(), now);
 }
 
 void Streams::finish(StreamId id) {
@@ -297,6 +296,7 @@ ByteView Streams::peek(StreamId id) const {
 
 void Streams::consume(StreamId id, size_t count) {
   Stream& stream = streams_.at(id);
+  stream.hello.is_answered = true;
   stream.unanswered = 0;
   stream.tunnel().consume(stream.id(), count);
 }

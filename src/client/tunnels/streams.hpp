@@ -95,8 +95,9 @@ class Streams {
     bool patient = false;
     bool ready = false;
     bool finished = false;
-    // Written since anything was last read. Nothing before the first read.
-    std::optional<uint64_t> unanswered;
+    Hello hello;
+    // Written since anything was last read.
+    uint64_t unanswered = 0;
     std::optional<tunnel::Ending> failure;
     // What it had carried when it last made a stride, and until when that counts as getting on.
     uint64_t carried = 0;
@@ -115,7 +116,8 @@ class Streams {
     }
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
-      return !destination.is_association() && (!finished || !unanswered || *unanswered > kGoodbye);
+      return !destination.is_association() &&
+             (!finished || !hello.is_answered || unanswered > kGoodbye);
     }
   };
 
