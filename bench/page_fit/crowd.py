@@ -16,7 +16,8 @@ USUAL_PAGE = 2.2e6
 # A browser's other uses begin as a page does, so the forecast must know them too.
 _OTHER_USES = (("poll", 10), ("download", 300_000), ("download", 5_000_000), ("upload", 100_000),
                ("upload", 1_000_000), ("copy", 1_000_000), ("talk", 8), ("video", 0),
-               ("browse", 6))
+               ("browse", 6),
+               ("knock", 10))
 
 
 @dataclass(frozen=True)

@@ -40,6 +40,9 @@ User::Lines act(User user, const json& task) {
   if (activity == "poll") {
     return user.poll(task["amount"]);
   }
+  if (activity == "knock") {
+    return user.knock(dice, task["amount"]);
+  }
   if (activity == "copy") {
     return user.copy(task["amount"]);
   }
@@ -110,6 +113,6 @@ json run(const json& task) {
 
 int main() {
   for (std::string line; std::getline(std::cin, line);) {
-    std::cout << refract::model::run(nlohmann::json::parse(line)) << std::endl;
+    std::cout << refract::model::run(nlohmann::json::parse(line)) << '\n' << std::flush;
   }
 }

@@ -130,6 +130,25 @@ User::Lines User::poll(size_t pages) {
   return lines;
 }
 
+User::Lines User::knock(web::Dice dice, size_t times) {
+  Lines lines;
+  play(only(0, 0));
+  while (lines.size() < times) {
+    world_.run(1min);
+    const uint64_t before = wire();
+    auto connection = dial_(std::to_string(lines.size()));
+    world_.run(dice.seconds(0.2, 0.5));
+    connection.reset();
+    world_.run(10s);
+    lines.push_back({{"ok", true},
+                     {"seconds", 0},
+                     {"bytes_down", 0},
+                     {"bytes_up", 0},
+                     {"wire", wire() - before}});
+  }
+  return lines;
+}
+
 User::Lines User::copy(size_t bytes) {
   constexpr size_t kSshWindow = 2 << 20;
   const Instant began = world_.now();

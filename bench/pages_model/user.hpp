@@ -29,6 +29,8 @@ class User {
   Lines replay(const nlohmann::json& session);
   // One small page a minute, each over a new connection.
   Lines poll(size_t pages);
+  // Beside a quiet connection, dials a new host once a minute, and gives up before a word.
+  Lines knock(web::Dice dice, size_t times);
   // As scp receives it: the sender stays within a window.
   Lines copy(size_t bytes);
   // Sends 50 bytes every `interval`, and says when each was echoed.
