@@ -103,9 +103,15 @@ def _chat(lab: Lab, client: Host, seconds: int) -> Values:
         async with drivers.chromium(lab, client, home, proxied=True) as visit:
             page = f"https://{BLOCKED_NAME}:{_PORT}/"
             await visit(page, f"{_OPEN}.then(() => {_CHAT % (_SETTLING // _LINE_SECONDS)})")
-            meter = _Meter(lab, client)
-            waits = json.loads(await visit(f"{page}#on", _CHAT % (seconds // _LINE_SECONDS)))
-            return meter.rates() | {"% within 2 s": 100 * statistics.mean(w <= 2 for w in waits)}
+            # Chromium looks for updates a minute after its start, which the first half holds.
+            meters, waits = [], []
+            for half in range(2):
+                meters.append(_Meter(lab, client))
+                waits += json.loads(await visit(f"{page}#{half}",
+                                                _CHAT % (seconds // _LINE_SECONDS // 2)))
+            return meters[0].rates() | {
+                "MB/h in the second half": meters[1].rates()["MB/h"],
+                "% within 2 s": 100 * statistics.mean(wait <= 2 for wait in waits)}
 
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         return asyncio.run(talk(Path(home)))
@@ -123,7 +129,8 @@ def _idle(lab: Lab, client: Host, seconds: int) -> Values:
 
     timer = threading.Timer(_SETTLING, measure)
     timer.start()
-    lines = users.act(lab, client, ["chat", "--seconds", span + 5, "--silence", span, span])
+    lines = users.act(lab, client, ["chat", "--seconds", span + 5, "--silence", span, span,
+                                    "--timeout", span + 60])
     timer.join()
     return rates | {"s for a push": max(users.seconds(line) for line in lines
                                         if line["kind"] == "push")}

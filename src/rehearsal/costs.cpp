@@ -51,7 +51,7 @@ class User {
   }
 
   Use idle() {
-    return converse(8, 1min, [](Connection& from, auto done) { from.push(kLine, done); });
+    return converse(6, 5min, [](Connection& from, auto done) { from.push(kLine, done); });
   }
 
   // A slow one is broken off, and judged by the part that has arrived.
@@ -150,7 +150,10 @@ class User {
     return client::ratio(world_.now() - then, 1s);
   }
   [[nodiscard]] double megabytes() const {
-    return static_cast<double>(world_.up.bytes + world_.down.bytes) / 1e6;
+    // The stand-in has a lone certificate, and few of a short connection's bare packets.
+    constexpr uint64_t kUnmodelled = 1800;
+    return static_cast<double>(world_.up.bytes + world_.down.bytes + kUnmodelled * world_.dialled) /
+           1e6;
   }
 
   World world_;

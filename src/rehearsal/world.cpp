@@ -89,6 +89,10 @@ void World::restart_client(std::optional<config::Bundle> former) {
     options_.learned = client_->poll_learned().value_or(options_.learned);
     options_.bundle_part = client_->poll_bundle_part().value_or(options_.bundle_part);
   }
+  // The new run uses the same socket numbers.
+  for (const auto& [socket, far] : far_ends_) {
+    far->up->deliver = far->down->deliver = [](ByteView) {};
+  }
   client_.emplace(bundle, options_, static_cast<Host&>(*this), random_, now());
   for (const auto& [name, stored] : stored_profiles_) {
     client_->use_profile(stored);

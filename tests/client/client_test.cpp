@@ -42,11 +42,11 @@ TEST_F(ClientTest, AShortRequestThatHalfClosesAtOnceIsNotLeftToTrickle) {
   world_.run(60s);
   const StreamId id = open();
   world_.run(60s);
-  const size_t bought = flows() - world_.sites[kPushes].flows;
+  const size_t bought = flows();
   client_.write(id, as_bytes("GET /"), world_.now());
   client_.finish(id, world_.now());
   EXPECT_TRUE(world_.run(1s, [&] { return programs_[id].heard == "GET /"; }));
-  EXPECT_GT(flows() - world_.sites[kPushes].flows, bought);
+  EXPECT_GT(flows(), bought);
 }
 
 TEST_F(ClientTest, FetchesProfilesTokensAndSilencedTickets) {

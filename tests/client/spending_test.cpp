@@ -117,7 +117,7 @@ TEST_F(AmpleBudget, PausesBetweenCostlyListeningVisits) {
   world_.run(60s);
   for (int pauses = 0; pauses < 5; ++pauses) {
     ASSERT_TRUE(world_.run(30s, [&] { return client_.flow_count() == 0; }));
-    ASSERT_TRUE(world_.run(1500ms, [&] { return client_.flow_count() > 0; }));
+    ASSERT_TRUE(world_.run(4500ms, [&] { return client_.flow_count() > 0; }));
   }
   EXPECT_TRUE(echoes(id, "still here"));
 }
@@ -129,7 +129,7 @@ TEST(Client, PausesBetweenBriefListeningVisitsToo) {
   world.run(2min);
   world.dial_times.clear();
   world.run(1min);
-  EXPECT_THAT(world.dial_times.size(), testing::AllOf(testing::Ge(30), testing::Le(45)));
+  EXPECT_THAT(world.dial_times.size(), testing::AllOf(testing::Ge(12), testing::Le(15)));
 }
 
 TEST(Client, PausesNoLongerWhereTheDefaultBudgetPaysForCostlyVisits) {
@@ -141,11 +141,16 @@ TEST(Client, PausesNoLongerWhereTheDefaultBudgetPaysForCostlyVisits) {
   ASSERT_GT(client.decoys().front()->deck().mean_wire_bytes(), kLightVisit);
   for (int pauses = 0; pauses < 5; ++pauses) {
     ASSERT_TRUE(world.run(30s, [&] { return client.flow_count() == 0; }));
-    ASSERT_TRUE(world.run(1500ms, [&] { return client.flow_count() > 0; }));
+    ASSERT_TRUE(world.run(4500ms, [&] { return client.flow_count() > 0; }));
   }
 }
 
-TEST_F(ClientTest, PausesBetweenCostlyListeningVisitsNoLongerThanTheBudgetNeeds) {
+class TightBudget : public ClientTest {
+ protected:
+  TightBudget() : ClientTest({.idle_budget = 45e6}) {}
+};
+
+TEST_F(TightBudget, PausesBetweenCostlyListeningVisitsNoLongerThanTheBudgetNeeds) {
   world_.sites[kPushes].route = Route::kBlocked;
   const StreamId id = open();
   world_.run(60s);
@@ -156,7 +161,7 @@ TEST_F(ClientTest, PausesBetweenCostlyListeningVisitsNoLongerThanTheBudgetNeeds)
     ASSERT_TRUE(world_.run(kLongestDeafness, [&] { return client_.flow_count() > 0; }));
   }
   const auto spent = static_cast<double>(world_.up.bytes + world_.down.bytes - before);
-  EXPECT_NEAR(spent / ratio(world_.now() - began, 1h), 85e6, 15e6);
+  EXPECT_NEAR(spent / ratio(world_.now() - began, 1h), 38e6, 6e6);
   EXPECT_TRUE(echoes(id, "still here"));
 }
 

@@ -96,9 +96,6 @@ class Flow {
   void project(Instant now, Forecast& into) const;
   // For how much longer the relay's records will keep coming with no more than `gap` between them.
   [[nodiscard]] Duration steady_for(Duration gap, Instant now) const;
-  [[nodiscard]] std::vector<Duration> room_times(float bytes, Instant now) const {
-    return card_.timeline.room_times(bytes, elapsed(now));
-  }
 
   [[nodiscard]] Decoy& decoy() const { return *decoy_; }
   [[nodiscard]] const Addresses::Try& tried() const { return try_; }

@@ -160,7 +160,8 @@ bool Flows::expects_greeting(Instant now) const {
       flows_, [&](const auto& entry) { return entry.second->expects_greeting(now); });
 }
 
-Supply Flows::supply_of(const Session& session, float plain_share, Instant now) const {
+Supply Flows::supply_of(const Session& session, float plain_share, Duration silence,
+                        Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
     if (flow->session().get() == &session && flow->useful(now) && flow->decoy().is_counted_on()) {
@@ -168,7 +169,7 @@ Supply Flows::supply_of(const Session& session, float plain_share, Instant now) 
       flow->project(now, room);
       room.slow_to(flow->decoy().rate());
       supply.room.add(room, flow->undecided() ? 1 - plain_share : 1);
-      supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
+      supply.steady = std::max(supply.steady, flow->steady_for(silence, now));
       supply.speaking |= flow->proved();
     }
   }
@@ -198,17 +199,6 @@ bool Flows::would_queue(const Decoy& decoy, Instant now) const {
   const auto last = flows_.find(decoy.last_flow);
   return up >= kLeastUpload && last != flows_.end() &&
          now - last->second->started() < kLongestSilence && load(now).up > kMostBusy;
-}
-
-std::vector<Duration> Flows::room_times(const Session& session, float bytes, Instant now) const {
-  std::vector<Duration> times;
-  for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && flow->useful(now)) {
-      std::ranges::copy(flow->room_times(bytes, now), std::back_inserter(times));
-    }
-  }
-  std::ranges::sort(times);
-  return times;
 }
 
 bool Flows::is_busy(const Decoy& decoy) const {

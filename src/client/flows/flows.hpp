@@ -48,8 +48,10 @@ class Flows {
   [[nodiscard]] bool gets_on_slowly() const;
   // A flow that asks for a new tunnel has connected, and its answer is not yet due.
   [[nodiscard]] bool expects_greeting(Instant now) const;
-  // Flows that are undecided count less `plain_share` of their room.
-  [[nodiscard]] Supply supply_of(const Session& session, float plain_share, Instant now) const;
+  // Flows that are undecided count less `plain_share` of their room. It is steady while the relay
+  // keeps to `silence`.
+  [[nodiscard]] Supply supply_of(const Session& session, float plain_share, Duration silence,
+                                 Instant now) const;
   // The share of the link's next half second that they will fill.
   struct Shares {
     float up;
@@ -60,9 +62,6 @@ class Flows {
   [[nodiscard]] Shares load(Instant now) const;
   // A visit to it is an upload, and would begin behind another, which ordinary ones seldom do.
   [[nodiscard]] bool would_queue(const Decoy& decoy, Instant now) const;
-  // As in Timeline, of all its flows and in order.
-  [[nodiscard]] std::vector<Duration> room_times(const Session& session, float bytes,
-                                                 Instant now) const;
   // Those of `decoys` that may get another flow now. If `desperate`, then the one whose rest ends
   // first may when all are resting.
   [[nodiscard]] Decoys playable(const Decoys& decoys, bool desperate, Instant now) const;

@@ -30,11 +30,6 @@ constexpr Duration kReliefSpan = 3200ms;
 // A visit that sends no more the other way in that time may start though the link is full there.
 constexpr float kLightLoad = 36e3;
 
-// In seconds: how long a line may wait for room, and by how much a visit must shorten the time in
-// which it would wait for longer.
-constexpr float kLineWait = 1.6F;
-constexpr float kLeastGain = 0.75F;
-
 // A visit is started for a call if each of its megabytes saves this much waiting, counted as
 // seconds of delay times the seconds for which that lasts. See journal/decisions/datagrams.md.
 constexpr float kCallThrift = 0.015F;
@@ -289,9 +284,10 @@ std::optional<Pick> meet(const goal::Call& call, const Decoys& decoys, const Pri
 // These flows are few, and are paid for by the hour, so only their bytes count.
 std::optional<Pick> meet(const goal::Listen& listen, const Decoys& decoys,
                          const Prices& /*prices*/) {
-  auto pick = best_decoy(decoys, [](const Decoy& decoy) {
-    const auto steady = [](const Card& card) {
-      return static_cast<float>(card.timeline.steady_until(0, kLongestSilence) / 1ms + 1);
+  auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
+    // The next visit need not be heard until that silence is over.
+    const auto steady = [&](const Card& card) {
+      return ratio(card.timeline.steady_until(0, listen.silence) + listen.silence, 1ms);
     };
     return typically(decoy, steady) / decoy.deck().mean_wire_bytes();
   });
@@ -301,38 +297,6 @@ std::optional<Pick> meet(const goal::Listen& listen, const Decoys& decoys,
     }));
   }
   return pick;
-}
-
-std::optional<Pick> meet(const goal::Chat& chat, const Decoys& decoys, const Prices& /*prices*/) {
-  const std::span<const Duration> coming = chat.coming;
-  // The seconds in which a line would no longer be late. A visit with no room must not block its
-  // deck.
-  const auto gain = [&](const Card& card) {
-    const std::vector<Duration> own = card.timeline.room_times(kLineBytes, 0s);
-    if (own.empty()) {
-      return kLeastGain;
-    }
-    const auto next = std::ranges::lower_bound(coming, own.front());
-    const float at = ratio(own.front(), 1s);
-    const float from = std::max(next == coming.begin() ? 0 : ratio(next[-1], 1s), at - kLineWait);
-    return (next == coming.end() ? at : std::min(at, ratio(*next, 1s) - kLineWait)) - from;
-  };
-  for (const auto& decoy : decoys) {
-    const Deck& deck = decoy->deck();
-    const auto speaks = [](const Card& card) {
-      return total(card.forecast.up) >= kLineBytes ? 1.0F : 0.0F;
-    };
-    if (deck.mean_wire_bytes() > kLightVisit || typically(*decoy, speaks) == 0) {
-      continue;
-    }
-    for (size_t index = 0; index < deck.strata().size(); ++index) {
-      if (const Deck::Stratum& stratum = deck.strata()[index];
-          deck.may_play(stratum) && gain(stratum.card) >= kLeastGain) {
-        return Pick{decoy, index};
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 std::optional<Pick> meet(const goal::Room& wanted, const Decoys& decoys, const Prices& prices) {

@@ -84,10 +84,9 @@ constexpr Duration kTalkLength = 4s;
 // Small talk waits this long for room that is coming anyway, in each direction.
 constexpr Duration kLineWait = 3300ms;
 constexpr Duration kPushWait = 600ms;
-// So many writes of late are typing, which needs quick exchanges, or a chat.
+// So many writes of late are typing, which needs quick exchanges.
 constexpr float kTyping = 3.5F;
 constexpr float kKeyExchanges = 0.5F;
-constexpr float kChatting = 1.6F;
 
 // A burst of few streams that has grown this large is a transfer. It wastes little at any speed, so
 // it is not held back. Its sender may wait for a window, so more follows what is in sight.
@@ -214,7 +213,6 @@ void DemandModel::wrote(const std::string& host, size_t bytes, const Hello& hell
   }
   if (apart && is_small_talk()) {
     keys_.add(1, now);
-    lines_.add(1, now);
   }
   const uint64_t answered = tunnel.counters().received - received_before_round_;
   if (answered > kLeastRound && tunnel.awaited() == 0) {
@@ -258,10 +256,6 @@ void DemandModel::observe(const tunnel::Tunnel& tunnel, Instant now) {
   announcements_.add(fresh, now);
   const uint64_t received = tunnel.counters().user_bytes;
   arrivals_.add(static_cast<float>(received - std::exchange(received_, received)), now);
-  // Pushes that come often, and do not fit one record, are best served as a chat is.
-  if (fresh > 0 && fresh < kPushBytes && now - last_active_ >= kQuietAfter) {
-    lines_.add(1, now);
-  }
   burst_.down += fresh;
   if (fresh > 0 || tunnel.awaited() > 0) {
     last_answered_ = now;
@@ -433,7 +427,5 @@ bool DemandModel::can_wait(const tunnel::Tunnel& tunnel, Instant now) const {
          static_cast<float>(std::max(tunnel.unsent(), tunnel.awaited())) <= kPushBytes &&
          keys_.at(now) <= kTyping && (opened_.empty() || now - opened_.back() > kLongestPage);
 }
-
-bool DemandModel::chatting(Instant now) const { return lines_.at(now) > kChatting; }
 
 }  // namespace refract::client

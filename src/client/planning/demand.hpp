@@ -108,12 +108,11 @@ class DemandModel {
              const tunnel::Tunnel& tunnel, Instant now);
 
   Demand predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now);
+  [[nodiscard]] Instant last_spoke() const { return last_spoke_; }
   // Nothing is waiting or expected.
   [[nodiscard]] bool quiet(const tunnel::Tunnel& tunnel, Instant now) const;
   // All that it carries can wait: it is no page, transfer or typing, and no stream is new.
   [[nodiscard]] bool can_wait(const tunnel::Tunnel& tunnel, Instant now) const;
-  // A short message every few seconds. The next should find room on a light visit.
-  [[nodiscard]] bool chatting(Instant now) const;
 
  private:
   struct Burst {
@@ -158,9 +157,8 @@ class DemandModel {
   Fading wave_;
   // The latest of what programs have written.
   Fading writes_;
-  // Small talk over a short time, and over a long one with pushes too.
+  // Small talk over a short time.
   Fading keys_{1500ms};
-  Fading lines_{20s};
   // A round is a large answer that was taken whole before the next request, with no new stream.
   Fading rounds_{12s};
   uint64_t received_before_round_ = 0;

@@ -151,16 +151,6 @@ Duration Timeline::time_of(Side side, size_t step) const {
   return step < slots_[side].size() ? slots_[side][step].at : Duration::max();
 }
 
-std::vector<Duration> Timeline::room_times(float bytes, Duration elapsed) const {
-  std::vector<Duration> times;
-  for (const Slot& slot : slots_.client) {
-    if (slot.at > elapsed && slot.room >= bytes) {
-      times.push_back(slot.at - elapsed);
-    }
-  }
-  return times;
-}
-
 float Timeline::room(Side sender) const {
   float sum = 0;
   for (const Slot& slot : slots_[sender]) {

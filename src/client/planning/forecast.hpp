@@ -55,8 +55,6 @@ class Timeline {
   [[nodiscard]] uint64_t end_of(size_t step) const { return slots_.server.at(step).end; }
   // Until the relay's records first leave a longer silence than `gap`.
   [[nodiscard]] Duration steady_until(size_t position, Duration gap) const;
-  // In how long each of the client's records with room for `bytes` leaves, that has not yet.
-  [[nodiscard]] std::vector<Duration> room_times(float bytes, Duration elapsed) const;
   // In all of that side's records.
   [[nodiscard]] float room(cover::Side sender) const;
   // The part of the client's that lies in its first cookie. A tunnel's first flow cannot use that.

@@ -10,7 +10,7 @@
 
 namespace refract::client {
 
-// An idle tunnel hears from its relay at least this often, if the decoys' visits allow.
+// A tunnel in light use hears from its relay at least this often, if the decoys' visits allow.
 inline constexpr Duration kLongestSilence = 2050ms;
 // Visits of up to this many bytes are light.
 inline constexpr float kLightVisit = 50e3;
@@ -45,15 +45,11 @@ struct Room {
   Duration within{};
 };
 
-// With a light visit, bring room for a line into a gap between the times when room is `coming`.
-struct Chat {
-  std::vector<Duration> coming;
-};
-
-// Let the relay be heard, for the fewest bytes a second. If that takes visits of more than
-// `most_bytes`, the lightest will do.
+// Let the relay be heard with no longer `silence`, for the fewest bytes a second. If that takes
+// visits of more than `most_bytes`, the lightest will do.
 struct Listen {
   float most_bytes = INFINITY;
+  Duration silence = kLongestSilence;
 };
 
 // Bring the most room each way soon, as for a tunnel that has no flow yet.
@@ -68,7 +64,7 @@ struct Try {};
 
 }  // namespace goal
 
-using Goal = std::variant<goal::Carry, goal::Call, goal::Room, goal::Chat, goal::Listen, goal::Open,
+using Goal = std::variant<goal::Carry, goal::Call, goal::Room, goal::Listen, goal::Open,
                           goal::Reopen, goal::Try>;
 
 // Which budget pays for a visit, and what happens when that is short.

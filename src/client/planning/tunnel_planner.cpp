@@ -20,9 +20,6 @@ constexpr Duration kLongDoubt = 3s;
 constexpr float kRecoveryThrift = 0.14F;
 // The next listening flow starts when the last has this long to go.
 constexpr Duration kOverlap = 800ms;
-// After a costly one the next waits for this much silence instead, which still leaves a push on
-// time.
-constexpr Duration kCostlyPause = 1200ms;
 // If the budget takes longer to pay for the steadiest decoy's visit, the lightest listens.
 constexpr Duration kDearestListener = 38s;
 // Credit, the ends of streams and the answer to a probe wait this long for room in flows that are
@@ -31,6 +28,8 @@ constexpr Duration kLongestDebt = 3s;
 constexpr Duration kFarewellPause = 500ms;
 constexpr unsigned kMostFarewells = 2;
 constexpr float kFarewellBytes = 20;
+// What a record needs beside a line's own bytes.
+constexpr float kFrameBytes = 20;
 constexpr Duration kFirstReminder = 16s;
 // No destination should wait a minute once its relay is back.
 constexpr Duration kLongestReminderPause = 45s;
@@ -42,8 +41,8 @@ constexpr Duration kStuck = 3500ms;
 // And after this long those that rest too, since their fault may be over.
 constexpr Duration kLongStuck = 8s;
 constexpr Duration kTurnInterval = 1s;
-// Light visits for a chat start at least this far apart.
-constexpr Duration kChatStagger = 700ms;
+// A line of small talk waits so long for room, beyond a visit's first round trips.
+constexpr Duration kLineWait = 750ms;
 
 float mean_bytes(const std::shared_ptr<Decoy>& decoy) { return decoy->deck().mean_wire_bytes(); }
 
@@ -58,12 +57,12 @@ bool speaks_at_once(const Decoy& decoy) {
          kFarewellBytes;
 }
 
-// Its visits are heavy, or fall silent so soon that they would follow each other without a pause.
+// Its visits are heavy or brief, so that a pause between two is worth a later push.
 bool is_dear_to_listen_by(const Decoy& decoy) {
-  const float brief = decoy.deck().mean([](const Card& card) {
-    return card.timeline.steady_until(0, kLongestSilence) < kLongestSilence ? 1.0F : 0.0F;
-  });
-  return decoy.deck().mean_wire_bytes() > kLightVisit || brief > 0.5F;
+  constexpr float kBytesASecond = 4500;
+  const float seconds = decoy.deck().mean(
+      [](const Card& card) { return ratio(card.timeline.steady_until(0, kLongestSilence), 1s); });
+  return decoy.deck().mean_wire_bytes() > kBytesASecond * seconds;
 }
 
 // A short answer has room for a byte of a few dozen held streams, so many need more visits.
@@ -85,6 +84,7 @@ Instant TunnelPlanner::serve(Instant now) {
   const bool owes = session.tunnel->owes_frames() || session.tunnel->owes_answer();
   owing_ = owes ? std::min(owing_, now) : kNever;
   session.note_use(now);
+  attention_.observe(*session.tunnel, session.demand.last_spoke(), now);
   const Wants wanted = wants(now);
   saves_data_ &= wanted.contact;
   session.calls.observe(*session.tunnel, now);
@@ -159,7 +159,8 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
   // A crowded relay gets no flows to make up for those that it may refuse.
   const float plain_share =
       session_->seat.is_rationed() ? 0 : parts_.decoys.assessment().plain_share;
-  Turn turn{now, wants, parts_.flows.supply_of(*session_, plain_share, now)};
+  Turn turn{now, wants,
+            parts_.flows.supply_of(*session_, plain_share, attention_.longest_silence(now), now)};
   const bool is_desperate = turn.supply.steady <= 0ms && now - last_started_ > 1s;
   turn.decoys = parts_.flows.playable(parts_.decoys.decoys(), is_desperate, now);
   if (session_->state.is_doubted()) {
@@ -179,8 +180,8 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
                               session_->calls.can_wait(now) && session_->calls.needs_room(now);
   saves_data_ =
       affordable < turn.decoys.size() && (session_->tunnel->unsent() > 0 || datagrams_wait);
-  for (const auto purpose : {&TunnelPlanner::carry_datagrams, &TunnelPlanner::carry_streams,
-                             &TunnelPlanner::chat, &TunnelPlanner::listen}) {
+  for (const auto purpose :
+       {&TunnelPlanner::carry_datagrams, &TunnelPlanner::carry_streams, &TunnelPlanner::listen}) {
     if (auto pick = (this->*purpose)(turn)) {
       return pick;
     }
@@ -302,6 +303,12 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     }
   }
   goal::Carry carry{demand(turn.supply, now), turn.supply.room};
+  if (turn.can_wait && is_talking() && !parts_.shortage.is_hopeless()) {
+    const goal::Room lack = lack_of_small_talk(turn.supply.room);
+    if (auto pick = choose(lack, turn.decoys); pick || (lack.up <= 0 && lack.down <= 0)) {
+      return pick;
+    }
+  }
   // One upload waits for another, unless every visit waits for the link anyway.
   if (auto pick = choose(carry, turn.decoys);
       !pick || dispatcher_.settings().most_busy || !parts_.flows.would_queue(*pick->decoy, now)) {
@@ -314,13 +321,20 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
   return choose(carry, turn.decoys);
 }
 
-std::optional<Pick> TunnelPlanner::chat(const Turn& turn) {
-  if (!session_->demand.chatting(turn.now) || turn.now - last_started_ <= kChatStagger) {
-    return std::nullopt;
-  }
-  return dispatcher_.choose({goal::Chat{parts_.flows.room_times(*session_, kLineBytes, turn.now)},
-                             turn.decoys, turn.payment()},
-                            turn.now);
+// Room is bought once a line is there. To keep some ready cost three times as much.
+goal::Room TunnelPlanner::lack_of_small_talk(const Forecast& supply) const {
+  const Duration within = kLineWait + 3 * parts_.decoys.round_trip();
+  const auto lack = [&](uint64_t bytes, const Series& room) {
+    const float missing = static_cast<float>(bytes) - total(room, within);
+    return missing > 0 ? missing + kFrameBytes : 0;
+  };
+  return {lack(session_->tunnel->unsent(), supply.up),
+          lack(session_->tunnel->awaited(), supply.down), within};
+}
+
+bool TunnelPlanner::is_talking() const {
+  return parts_.streams.any_talking(session_.get()) ||
+         (is_current() && parts_.streams.any_talking(nullptr));
 }
 
 std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
@@ -340,13 +354,20 @@ std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
     saves_data_ |= silence > 2 * kLongestSilence;
     return std::nullopt;
   }
-  if (!wants.room && listens_dearly_ && (supply.steady > 0ms || silence < kCostlyPause)) {
+  // After a costly or brief visit, the next starts only in time to be heard.
+  const Duration allowed = attention_.longest_silence(now);
+  const Duration lead = 3 * parts_.decoys.round_trip() + kIdleTick;
+  const bool has_time = listens_dearly_ && (supply.steady > 0ms || silence < allowed - lead);
+  const bool will_hear =
+      supply.steady <= 0ms && total(supply.room.down, std::max(allowed - silence, lead)) > 0;
+  if ((!wants.room || can_wait) && (has_time || will_hear)) {
     return std::nullopt;
   }
   const IdleBudget& budget = dispatcher_.idle_budget();
-  auto pick = dispatcher_.choose({goal::Listen{budget.bytes_in(kDearestListener)}, decoys,
-                                  is_idle ? Payment::kIdleOnCredit : Payment::kFree},
-                                 now);
+  auto pick = dispatcher_.choose(
+      {goal::Listen{budget.bytes_in(kDearestListener), std::max(allowed, kLongestSilence)}, decoys,
+       is_idle ? Payment::kIdleOnCredit : Payment::kFree},
+      now);
   if (pick) {
     next_listener_ =
         is_idle ? budget.next_listener(pick->bytes(), mean_bytes(pick->decoy), now) : now;
@@ -467,10 +488,8 @@ Decoys TunnelPlanner::due_for_probe(Instant now) const {
 
 Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
   Session& session = *session_;
-  const bool talking =
-      parts_.streams.any_talking(&session) || (is_current() && parts_.streams.any_talking(nullptr));
   const DemandModel::Setting setting{
-      .talking = talking,
+      .talking = is_talking(),
       .supply = supply.room,
       .link = parts_.flows.link,
       .round_trip = parts_.decoys.round_trip(),

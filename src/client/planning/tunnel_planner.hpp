@@ -2,6 +2,7 @@
 
 #include "client/decoys/decoy_rates.hpp"
 #include "client/health/shortage.hpp"
+#include "client/planning/attention.hpp"
 #include "client/planning/dispatcher.hpp"
 #include "client/tunnels/sessions.hpp"
 
@@ -83,11 +84,12 @@ class TunnelPlanner {
   std::optional<Pick> carry_datagrams(const Turn& turn);
   std::optional<Pick> carry_streams(const Turn& turn);
   std::optional<Pick> choose_carrier(const Turn& turn);
-  std::optional<Pick> chat(const Turn& turn);
   std::optional<Pick> listen(const Turn& turn);
   bool say_farewell(Need need, Instant now);
 
   [[nodiscard]] bool is_current() const { return parts_.sessions.current() == session_; }
+  [[nodiscard]] bool is_talking() const;
+  [[nodiscard]] goal::Room lack_of_small_talk(const Forecast& supply) const;
   [[nodiscard]] bool keeps_to_known(Instant now) const;
   [[nodiscard]] uint64_t requests_in_shortage(Instant now) const;
   [[nodiscard]] Decoys playable_if_rested(Decoys decoys, Instant now) const;
@@ -98,6 +100,7 @@ class TunnelPlanner {
   PlanningParts parts_;
   Dispatcher& dispatcher_;
   std::shared_ptr<Session> session_;
+  Attention attention_;
 
   Instant last_started_{};
   // Of the last visit that serve() started: its bytes if the seat was small, and whether a censor
