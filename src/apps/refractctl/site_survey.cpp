@@ -179,8 +179,11 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
   if (const auto doubt = doubt_about(learned, habits.pages)) {
     throw Passing("{}", *doubt);
   }
+  // An upload page may list the files that the visits have sent.
+  Sample unaffected = options.sizes;
+  unaffected.erase(habits.upload_page);
   if (io::Crawler again = crawler_of(examiner, site, options);
-      Drift(again, options.sizes).is_sweeping()) {
+      Drift(again, unaffected).is_sweeping()) {
     throw Passing("its pages changed during the visits");
   }
   if (learned.may_be_the_path) {

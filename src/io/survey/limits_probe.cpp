@@ -268,15 +268,20 @@ cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile
   return least;
 }
 
-// One that is answered in full, if there is any: only then does the server's idle timer run.
+// One that is answered in full, if there is any: only then does the server's idle timer run. Of a
+// socket only the upgrade is made.
 DrawnVisit draw_for_probe(const cover::Profile& profile) {
   constexpr int kTries = 1000;
   crypto::Random random = system_random();
   cover::Seed seed = cover::Seed::fresh(profile, false, random);
-  for (int tries = 1; tries < kTries && outline_of(profile, seed).abandoned; ++tries) {
+  for (int tries = 1;
+       tries < kTries && (outline_of(profile, seed).abandoned || opens_socket(profile, seed));
+       ++tries) {
     seed = cover::Seed::fresh(profile, false, random);
   }
-  return {draw(profile, seed), outline_of(profile, seed).abandoned.has_value()};
+  DrawnVisit visit{draw(profile, seed), outline_of(profile, seed).abandoned.has_value()};
+  visit.ending.client = visit.socket ? visit.first_request() + 1 : visit.ending.client;
+  return visit;
 }
 
 // A long timer fires late by up to an eighth.
@@ -288,8 +293,9 @@ bool is_alike(Duration seen, const cover::Timeout& usual) {
   return std::chrono::abs(seen - usual.ms * 1ms) <= slack_of(usual);
 }
 
-bool keeps_idle_timeout(const Site& site, const cover::Profile& profile, Duration patience) {
+bool keeps_idle_timeout(Site site, const cover::Profile& profile, Duration patience) {
   const DrawnVisit visit = draw_for_probe(profile);
+  site.for_socket = visit.socket;
   const cover::Timeout& usual = profile.limits.idle;
   const Duration latest = usual.ms * 1ms + slack_of(usual);
   const auto idle =
@@ -297,8 +303,9 @@ bool keeps_idle_timeout(const Site& site, const cover::Profile& profile, Duratio
   return idle ? is_alike(idle->ms * 1ms, usual) : patience < latest;
 }
 
-void probe_limits(const Site& site, cover::Profile& profile, Duration patience) {
+void probe_limits(Site site, cover::Profile& profile, Duration patience) {
   const DrawnVisit visit = draw_for_probe(profile);
+  site.for_socket = visit.socket;
   const auto time = [&](size_t steps) {
     return std::async(std::launch::async,
                       [&, steps] { return probe_timeout(site, profile, visit, steps, patience); });

@@ -42,8 +42,9 @@ TlsLink::TlsLink(const Site& site)
     : random_(system_random()),
       socket_(connect_to(site)),
       info_(info_of(socket_)),
-      tls_(site.persona, site.roots, {site.host, random_.key(), random_.key(), {}, wall_now()},
-           random_, now()) {}
+      tls_(site.persona, site.roots,
+           {site.host, random_.key(), random_.key(), {}, wall_now(), site.for_socket}, random_,
+           now()) {}
 
 void TlsLink::keep_alive() {
   const auto set = [&](int level, int option, int value) {

@@ -21,6 +21,8 @@ struct Site {
   // Called before each connection, request of a crawler, and visit. It throws if the site is to be
   // left alone.
   std::function<void()> before_contact = [] {};
+  // As in tls::ClientOptions.
+  bool for_socket = false;
 };
 
 // One untagged TLS connection, on a socket that blocks.

@@ -26,6 +26,7 @@ def test_only_the_site_that_has_consented_is_sent_files(operator, tmp_path):
     sample.write_bytes(os.urandom(200_000))
     form = ("<form method=post action=/inbox enctype=multipart/form-data><input type=file name=f>"
             "<button>Send</button></form><script>fetch('/all', {method: 'DELETE'});"
+            f"new WebSocket('wss://{site}/socket');"
             f"fetch('https://{other}/elsewhere', {{method: 'POST', mode: 'no-cors'}})</script>")
     # Only as a proxy does nginx read a body before it answers.
     settings = f"""default_type text/html; location = /send {{ return 200 "{form}"; }}
@@ -40,11 +41,30 @@ def test_only_the_site_that_has_consented_is_sent_files(operator, tmp_path):
         sample.unlink()
         assert sample.name in survey.result()
     assert {line for line in log.read_text().splitlines() if "GET" not in line} == {"POST /inbox"}
+    assert "/socket" not in log.read_text()
+
+
+def test_sockets_are_opened_only_to_the_site_that_has_consented_to_them(operator, tmp_path):
+    site, other = operator.names[:2]
+    page = (f"<script>new WebSocket('wss://{other}/elsewhere').onclose = "
+            f"() => new WebSocket('wss://{site}/socket')</script>")
+    command = operator.lab.command("operator", [BIN / "refractctl", "decoy", "survey", site,
+                                                "--pause", 0.2, "--consent", "--sockets"])
+    with operator.serving("rewrite ^/$ /page; location = /page "
+                          f'{{ default_type text/html; return 200 "{page}"; }}',
+                          log := tmp_path / "log"):
+        with subprocess.Popen(command, cwd=operator.folder) as survey:
+            try:
+                wait_until(lambda: "GET /socket" in log.read_text(), "a socket", 180)
+            finally:
+                survey.kill()
+    assert "/elsewhere" not in log.read_text()
 
 
 @pytest.mark.parametrize("words, cause", [
     ("--consent", "name one site"),
     ("a.example b.example --consent", "name one site"),
+    ("a.example --sockets", "requires --consent"),
     ("a.example --upload-page /send --samples .", "requires --consent"),
     ("a.example --consent --upload-page /send --samples keys", "is private"),
     ("a.example --consent --upload-page /send --samples none", "no file to upload"),
