@@ -18,6 +18,7 @@ describes the product as it is.
 |---|---|
 | `decisions/` | Design decision: the problem, the options tried with their numbers, why one won |
 | `runs/` | Past measurement, check or trial |
+| `prototypes/` | Design that lost and was never merged, as a patch that a decision describes |
 | [`bugs/`](bugs/README.md) | Bug, in `open/` or `fixed/`, under the number that it has in tests |
 
 `python3 journal/index.py` writes this page and the list of bugs.
