@@ -140,7 +140,7 @@ void remix(const Options& options) {
   if (options.starter) {
     const Bytes starter = starter_profile(profile);
     fmt::print(stderr, "the starter has {} bytes\n", starter.size());
-    profile = Profile::parse(starter);
+    profile = as_relays_play(starter, profile);
   }
   print_draws(options, [&](crypto::Random& random) {
     return play(profile, Seed::fresh(profile, true, random), random);

@@ -1,6 +1,7 @@
 #include "cover/profile.hpp"
 
 #include <numeric>
+#include <tuple>
 
 #include "cover/excerpt.hpp"
 
@@ -9,6 +10,18 @@ namespace {
 
 constexpr uint64_t kTopRank = UINT16_MAX;
 constexpr size_t kClientPlaces = 3;
+
+// Where the files are drawn anew, recordings give little but their numbers of scenes and requests.
+// This brings `count` to the front that are a fair sample of those.
+void spread_outlines(std::vector<const Recording*>& all, size_t count) {
+  std::ranges::stable_sort(all, {}, [](const Recording* each) {
+    return std::tuple(each->socket, each->scenes.client.size(),
+                      each->scenes.client.front().parts.size());
+  });
+  for (size_t i = 0; i < count; ++i) {
+    all[i] = all[(2 * i + 1) * all.size() / (2 * count)];
+  }
+}
 
 }  // namespace
 
@@ -117,13 +130,17 @@ bool parts_with_alert(const Profile& profile) {
 }
 
 Bytes starter_profile(const Profile& profile) {
-  std::vector<const Recording*> first;
+  std::vector<const Recording*> chosen;
   for (const Recording& recording : profile.recordings) {
-    if (first.size() < kStarterRecordings && recording.has_all_scenes()) {
-      first.push_back(&recording);
+    if (recording.has_all_scenes()) {
+      chosen.push_back(&recording);
     }
   }
-  return excerpt(profile, first, Detail::kCoarse, Counts::kKept).store();
+  if (!profile.stock.turns.empty() && chosen.size() > kStarterRecordings) {
+    spread_outlines(chosen, kStarterRecordings);
+  }
+  chosen.resize(std::min(chosen.size(), kStarterRecordings));
+  return excerpt(profile, chosen, Detail::kCoarse, Counts::kKept).store();
 }
 
 }  // namespace refract::cover

@@ -54,8 +54,8 @@ void walk(Codec& codec, T& value) {
   } else if constexpr (std::is_same_v<Type, Turn::Slot>) {
     codec(value.part, value.shelf, value.target);
   } else if constexpr (std::is_same_v<Type, Turn>) {
-    codec(value.slots, value.before, value.records, value.date, value.congestion.room,
-          value.congestion.refill, value.congestion.refills_per_batch);
+    codec(value.slots, value.before, value.records, value.date, value.head_leaves_first,
+          value.congestion.room, value.congestion.refill, value.congestion.refills_per_batch);
   }
 }
 

@@ -126,6 +126,7 @@ Scene replace_answers(const Scene& scene, std::vector<Part> parts, const Replace
               .size = static_cast<uint16_t>(kRecordFrame + record.content)};
     beat.after_peer = made.parts[with.fetches[record.fetch].part].step + 1;
     beat.after_own = with.before + i;
+    beat.bodiless = record.is_bodiless;
     const Beat like = pattern(beat, i);
     beat.gap = like.gap;
     beat.band = like.band;

@@ -48,6 +48,17 @@ std::vector<Beat> patterns_for(const Profile& profile, std::vector<Beat> own, si
   return own;
 }
 
+// The model's server has written the same answers with an empty first head.
+void put_head_first(uint16_t head, std::vector<Written>& records) {
+  if (records.front().content == 0) {
+    records.front().content = head;
+  } else {
+    --records.front().milestones;
+    records.insert(records.begin(), {.content = head, .milestones = 1});
+  }
+  records.front().is_bodiless = true;
+}
+
 // About the most records that it can take.
 size_t cost_of(const Object& object, Framing framing) {
   return 1 + 2 * object.answer.portions.size() + object.answer.body / framing.portion +
@@ -61,7 +72,7 @@ bool is_sound(const Object& object, const Profile& profile) {
     portioned += portion;
   }
   return object.text < profile.texts.size() && answer.head > 0 &&
-         answer.head <= tls::kMaxPlaintext && answer.body <= Stock::kLargestBody &&
+         answer.head <= Stock::kLargestHead && answer.body <= Stock::kLargestBody &&
          answer.portions.size() <= Stock::kMostPortions &&
          std::ranges::count(answer.portions, 0) == 0 &&
          (answer.portions.empty() || portioned == answer.body);
@@ -101,6 +112,9 @@ std::vector<Burst::Fetch> fetches_of(const Turn& turn, std::span<const Object* c
   for (size_t i = 0; i < objects.size(); ++i) {
     fetches.emplace_back(turn.slots[i].part, objects[i]->answer).answer.head += turn.date;
   }
+  if (turn.head_leaves_first) {
+    fetches.front().answer.head = 0;
+  }
   return fetches;
 }
 
@@ -125,8 +139,12 @@ Restocked restock(const Profile& profile, const Scene& scene, uint32_t preamble,
       continue;
     }
     const std::vector<Burst::Fetch> fetches = fetches_of(*turn, objects);
-    const std::vector<Written> records =
+    const auto head = static_cast<uint16_t>(objects.front()->answer.head + turn->date);
+    std::vector<Written> records =
         write_answers(fetches, stock.framing, nudged(turn->congestion, random));
+    if (turn->head_leaves_first) {
+      put_head_first(head, records);
+    }
     const std::vector<Beat> patterns =
         patterns_for(profile, answers_in(scene, *turn), records.size(), random);
     // Only the first had to wake up.
@@ -138,7 +156,7 @@ Restocked restock(const Profile& profile, const Scene& scene, uint32_t preamble,
           return like == nullptr ? later.back() : *like;
         });
     if (turn->before == preamble) {
-      made.first_head = fetches.front().answer.head;
+      made.first_head = head;
     }
   }
   return made;

@@ -17,7 +17,7 @@ struct Restocked {
 Restocked restock(const Profile& profile, const Scene& scene, uint32_t preamble,
                   crypto::Random& random);
 
-// The answers to one turn, for write_answers().
+// The answers to one turn, for write_answers(). They lack a head that leaves first.
 std::vector<Burst::Fetch> fetches_of(const Turn& turn, std::span<const Object* const> objects);
 
 // Fills in what Profile::parse() sets. False if some draw would be unsound. The scenes must be

@@ -16,6 +16,8 @@ struct Written {
   uint16_t fetch = 0;
   // The heads and the answers that end in it.
   uint16_t milestones = 0;
+  // It holds only a head.
+  bool is_bodiless = false;
 };
 
 // The records in which a server answers requests that were made together.

@@ -47,6 +47,12 @@ std::vector<Pile> piles_of(const Profile& whole) {
   return {};
 }
 
+void lend_receptions(const Profile& whole, size_t& next, Profile& part) {
+  part.receptions.resize(std::min(kReceptions, whole.receptions.size()));
+  std::ranges::generate(part.receptions,
+                        [&] { return whole.receptions[next++ % whole.receptions.size()]; });
+}
+
 std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, bool deals) {
   std::vector<Share> shares;
   shares.reserve(piles.size());
@@ -62,15 +68,21 @@ std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, boo
     }
     Share& share = shares.emplace_back(Share{part.store()});
     share.profile = Profile::parse(share.stored);
-    share.profile.receptions.resize(std::min(kReceptions, whole.receptions.size()));
-    std::ranges::generate(share.profile.receptions, [&] {
-      return whole.receptions[next_reception++ % whole.receptions.size()];
-    });
+    lend_receptions(whole, next_reception, share.profile);
   }
   return shares;
 }
 
 }  // namespace
+
+Profile as_relays_play(ByteView excerpt, const Profile& whole) {
+  Profile part = Profile::parse(excerpt);
+  // Relays of earlier releases play older ones without, and a successor must draw as they did.
+  if (size_t next = 0; part.version >= 7) {
+    lend_receptions(whole, next, part);
+  }
+  return part;
+}
 
 std::vector<Share> shares_of_listed(const Profile& profile) {
   return cut(profile, piles_of(profile), profile.deals);

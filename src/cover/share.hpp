@@ -29,6 +29,9 @@ struct Share {
   Profile profile;
 };
 
+// A stored excerpt, such as the starter, with some of the whole's receptions.
+Profile as_relays_play(ByteView excerpt, const Profile& whole);
+
 // These depend on the profile alone, so every relay cuts the same, and any can finish another's
 // visit. Clients store shares, so a change to the cut needs a new version of the profile.
 //

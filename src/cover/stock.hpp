@@ -53,6 +53,8 @@ struct Turn {
   uint32_t records = 0;
   // What each of these heads had beyond its object's.
   uint8_t date = 0;
+  // The first head left before its body, as it does if a control frame is waiting to go with it.
+  bool head_leaves_first = false;
   Congestion congestion;
 
   bool operator==(const Turn&) const = default;
@@ -60,6 +62,7 @@ struct Turn {
 
 struct Stock {
   static constexpr size_t kMostObjects = 8192;
+  static constexpr uint16_t kLargestHead = 16'000;
   static constexpr uint32_t kLargestBody = 24 << 20;
   static constexpr size_t kMostPortions = 1024;
 

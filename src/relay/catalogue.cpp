@@ -32,7 +32,7 @@ Catalogue::Script::Script(Bytes bytes)
     : stored(std::move(bytes)),
       whole(cover::Profile::parse(stored)),
       stored_starter(cover::starter_profile(whole)),
-      starter(cover::Profile::parse(stored_starter)),
+      starter(cover::as_relays_play(stored_starter, whole)),
       summary(cover::summarise(whole, kSummaryDraws)),
       shares(cover::shares_of_listed(whole)) {}
 

@@ -57,6 +57,14 @@ std::shared_ptr<const Profile> as_sent(const Share& share) {
   return std::make_shared<const Profile>(Profile::parse(share.stored));
 }
 
+TEST(Starter, RelaysFitItsFirstRecordsToTheClientUnlessItIsOfAnOlderVersion) {
+  Profile whole = large(40);
+  EXPECT_TRUE(Profile::parse(starter_profile(whole)).receptions.empty());
+  EXPECT_EQ(as_relays_play(starter_profile(whole), whole).receptions, whole.receptions);
+  whole.version = 5;
+  EXPECT_TRUE(as_relays_play(starter_profile(whole), whole).receptions.empty());
+}
+
 TEST(Shares, AreSmallAndHoldEachRecordingOnce) {
   const Profile whole = large(1000);
   std::multiset<Sizes> all;

@@ -79,12 +79,33 @@ TEST(Stock, EveryKindOfProfileAsksForFilesAsOftenAsTheyWereCounted) {
   }
 }
 
+TEST(Stock, AStarterHasAFairShareOfLongVisits) {
+  Profile profile = counted({});
+  // The last half of the visits read a second page.
+  for (Recording& recording : std::span(profile.recordings).last(20)) {
+    recording.scenes.client.push_back(recording.scenes.client.front());
+    recording.pauses.client.emplace_back();
+  }
+  const Profile starter = Profile::parse(starter_profile(Profile::parse(profile.store())));
+  EXPECT_EQ(std::ranges::count(starter.recordings, 2U,
+                               [](const Recording& each) { return each.length(Side::kClient); }),
+            kStarterRecordings / 2);
+}
+
 TEST(Stock, APageKeepsItsOwnObjects) {
   EXPECT_THAT(counted({.has_own_objects = true, .pages = 4}).stock.turns, IsEmpty());
 }
 
-TEST(Stock, AServerThatWritesOtherwiseThanTheModelStaysRemixed) {
-  EXPECT_THAT(counted({.flushes_heads = true}).stock.turns, IsEmpty());
+TEST(Stock, ObjectsThatTheServerWritesOtherwiseThanTheModelStayAsRecorded) {
+  const Profile profile = counted({.flushes_heads = true});
+  auto counts = bodies_drawn(profile);
+  EXPECT_EQ(counts[50], 2000U);
+  // The model does know a lone answer whose head leaves first.
+  EXPECT_NEAR(counts[kPage + kPages - 1], 1000, 80);
+  const Visit visit = draw(profile, {});
+  EXPECT_EQ(visit.steps.server[0].size, kRecordFrame + kHead);
+  EXPECT_EQ(visit.steps.server[0].milestones, 1);
+  EXPECT_EQ(visit.steps.server[1].milestones, 1);
 }
 
 TEST(Stock, CountingAgainLeavesNoPathOfTheLastCount) {
@@ -128,9 +149,9 @@ RC_GTEST_PROP(Stock, IsRefusedOrPlayableHoweverDamaged, (uint64_t bits)) {
   Turn& turn = scene.turns.at(random.below(2));
   Turn::Slot& slot = turn.slots[random.below(turn.slots.size())];
   Object& object = profile.stock.shelves[1].objects.back();
-  damage(turn.before, turn.records, turn.date, turn.congestion.room, turn.congestion.refill,
-         slot.part, slot.shelf, slot.target, object.text, object.target, object.answer.head,
-         object.answer.body, object.weight, profile.stock.framing.portion,
+  damage(turn.before, turn.records, turn.date, turn.head_leaves_first, turn.congestion.room,
+         turn.congestion.refill, slot.part, slot.shelf, slot.target, object.text, object.target,
+         object.answer.head, object.answer.body, object.weight, profile.stock.framing.portion,
          scene.beats[random.below(scene.beats.size())].after_peer);
   try {
     profile = Profile::parse(profile.store());

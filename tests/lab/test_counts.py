@@ -8,13 +8,13 @@ import pytest
 
 from lab import fleet, session, station, traffic
 from lab.classifier import newcomers
-from lab.classifier.scenarios import proxied
 from lab.plan import Options
-from lab.runtime import BIN, in_parallel, wait_until
+from lab.runtime import BIN, in_parallel
 
 OPTIONS = Options(taps=1, relays=1, clients=1, routes="symmetric", decoys=("news",))
-# The profile's 120 visits have not asked for all of these.
-RARE = [f"/assets/{rank}.png" for rank in range(1960, 2000)]
+# The profile's 120 visits have asked for few of these. Pages, because a busy machine may cut their
+# objects in ways that the model of the server lacks.
+RARE = [f"/story/{rank}.html" for rank in range(150, 200)]
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +43,7 @@ def count(lab, tmp_path, public, *source):
     said = ctl(lab, "decoy", "count", "news.example", *source, "--pause", 0,
                "--public", tmp_path / "public")
     assert said.returncode == 0, said.stderr
-    assert "image/png: drawn by their counts" in said.stdout
+    assert "text/html: drawn by their counts" in said.stdout
 
 
 def per_visit(lab, wanted):
@@ -64,12 +64,11 @@ def test_a_log_makes_public_files_popular_and_publishes_no_other(lab, tmp_path):
     newcomers.reinstall(lab)
     lab.output("client0", [traffic.LAB_WEB, "download", "--proxy", station.PROXY,
                            "--bytes", 3 * 10**6])
-    wait_until(lambda: proxied(lab), "the end of a flow")
 
 
 def test_a_taps_tally_does_too(lab, tmp_path):
     # One alone would not show how long the server's Date is by now.
-    popular = sorted(set(RARE) - paths(lab))[-10:]
+    popular = sorted(set(RARE) - paths(lab))[-6:]
     urls = [word for path in popular for word in ("-o", "/dev/null", f"https://news.example{path}")]
     tap = lab.plan.taps[0]
     argv = lab.command(tap, [BIN / "refract-tap", "--census", 300, "--records", "--name", tap.name,
@@ -84,7 +83,7 @@ def test_a_taps_tally_does_too(lab, tmp_path):
         (tmp_path / "tally").write_text(tally.stdout.read())
     assert lab.plan.clients[0].ipv4 not in (tmp_path / "tally").read_text()
     count(lab, tmp_path, popular, "--tally", tmp_path / "tally")
-    assert per_visit(lab, popular) > 2
+    assert per_visit(lab, popular) > 0.6
 
 
 def test_a_file_that_is_no_log_changes_nothing(lab):

@@ -142,6 +142,12 @@ void print(const cover::ShelfReport& shelf) {
 
 }  // namespace
 
+bool has_counts(std::string_view stored_profile) try {
+  return !cover::Profile::parse(as_bytes(stored_profile)).stock.shelves.empty();
+} catch (const Error&) {
+  return false;
+}
+
 void count_site(cover::Profile& profile, const io::Site& site, std::span<const IpAddress> addresses,
                 const std::string& roots, const Counting& options) {
   Counts counts = read_logs(options.logs, profile.host);

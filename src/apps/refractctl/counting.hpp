@@ -13,6 +13,9 @@ struct Counting {
   double pause = 0.5;
 };
 
+// False for a damaged one too.
+bool has_counts(std::string_view stored_profile);
+
 // Gives the profile a stock of the site's public files, weighed by the logs and tallies, and prints
 // what became of each type. `addresses` are the site's, and `roots` is PEM. Throws Error if a file
 // or the site cannot be read, or if no visit would gain.

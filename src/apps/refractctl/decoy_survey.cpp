@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/counting.hpp"
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/in_force.hpp"
@@ -214,6 +215,9 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
     found.news.insert(0, posts ? "its profile held requests other than GET; " : "");
     if (!found.profile.empty()) {
       found.record.profile = io::content_hash(as_text(found.profile));
+      if (has_counts(stored) && !has_counts(as_text(found.profile))) {
+        found.news += "; its counts are gone, so run `refractctl decoy count` again";
+      }
     }
     return found;
   } catch (const std::exception& error) {

@@ -107,7 +107,7 @@ Bytes Measurer::handle(ByteView record) {
 std::optional<Item> Measurer::item() const {
   const Answer& answer = item_.answer;
   if (!is_answered_ || head_.status != 200 || is_too_large() || answer.head == 0 ||
-      answer.head > tls::kMaxPlaintext || answer.portions.size() > Stock::kMostPortions) {
+      answer.head > Stock::kLargestHead || answer.portions.size() > Stock::kMostPortions) {
     return std::nullopt;
   }
   Item item = item_;

@@ -14,7 +14,7 @@ constexpr std::string_view kGet = "GET ";
 constexpr size_t kLeastChoice = 16;
 // What so many pages have loaded belongs to the site's template, and suits any page.
 constexpr size_t kLeastPages = 3;
-// The most that a Date, and a change of the header table, add to a head.
+// The most that a Date, a change of the header table and a control frame add to a head.
 constexpr int64_t kLongestDate = 40;
 
 struct Place {
@@ -190,6 +190,17 @@ std::optional<SeenAnswers> match(Found& found, const Stock& stock, const Places&
   SeenAnswers seen(*found.recording, *found.scene, turn.before, turn.records);
   for (const uint16_t content : seen.contents) {
     unexplained += content;
+  }
+  const Answer& first = objects.front()->answer;
+  const bool is_head_alone =
+      seen.contents.front() <= first.head + kLongestDate && first.body > kLongestDate;
+  // The visitor had the file already, and was told that it has not changed.
+  if (is_head_alone && seen.contents.size() == 1) {
+    return std::nullopt;
+  }
+  if (is_head_alone && objects.size() == 1) {
+    turn.head_leaves_first = true;
+    seen.contents.erase(seen.contents.begin());
   }
   const auto count = std::ssize(objects);
   const int64_t date = (2 * unexplained + count) / (2 * count);
