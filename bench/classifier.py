@@ -55,6 +55,10 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--counts", type=int, default=0, metavar="VISITS",
                          help="gives sites of files an access log of so many other visits;"
                          " the build that is judged --against gets none")
+    options.add_argument("--surveyed", action="store_true",
+                         help="real sites, with a survey's profiles and readers of their pages")
+    options.add_argument("--bursts", action="store_true",
+                         help="ordinary visits start in bursts, as a page's connections do")
     options.add_argument("--first-minute", action="store_true",
                          help="judge only the flows that a new client starts in its first minute")
     options.add_argument("--budget", action="store_true",
@@ -95,6 +99,10 @@ def arguments() -> argparse.Namespace:
         options.error("--flows-per-recording must be 1 or more")
     if args.against and (args.profiles or args.shares):
         options.error("--against goes with neither --profiles nor --with")
+    if args.surveyed and (args.profiles or args.budget or args.persona != "chromium"):
+        options.error("--surveyed goes with none of --profiles, --budget and --persona")
+    if args.bursts and args.budget:
+        options.error("--bursts does not go with --budget, whose visits repeat the proxy's starts")
     args.clients = args.clients or CLIENTS[args.persona] // (2 if args.quick or args.against else 1)
     return args
 
@@ -110,7 +118,7 @@ def lab_options(args: argparse.Namespace) -> Options:
                    first_client=args.first_client, routes=args.routes, seed=args.seed,
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
                    queue_ms=args.queue_ms, sawtooth=args.sawtooth, bundle=args.bundle,
-                   untapped=args.untapped,
+                   untapped=args.untapped, surveyed=args.surveyed, bursts=args.bursts,
                    persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()))
 
 
@@ -133,7 +141,7 @@ def record(args: argparse.Namespace) -> None:
     full_size = round(PATIENCE * FLOWS / FLOWS_PER_CLIENT_SECOND / args.clients)
     seconds = args.seconds or (60 if args.quick else 300 if args.budget else full_size)
     options = lab_options(args)
-    if not args.profiles and not args.quick:
+    if not args.profiles and not args.quick and not args.surveyed:
         args.profiles = args.out / "profiles"
         flows = min(FLOWS, FLOWS_PER_CLIENT_SECOND * options.clients * seconds)
         recordings = int(flows / args.flows_per_recording / len(options.decoys))
@@ -142,11 +150,11 @@ def record(args: argparse.Namespace) -> None:
               else profiles.learned(lab_name(), options))
     batches = {decoy: pools.batches(args.profiles, decoy) if args.profiles else []
                for decoy in listed}
-    if args.counts:
+    if args.counts or args.surveyed:
         listed, batches = counts.copies(args.out / "counted", listed, batches, args.counts,
                                         args.seed)
     pooled = list(chain(*batches.values()))
-    publish([*listed.values(), *pooled] if args.profiles else [], args.out)
+    publish([*listed.values(), *pooled] if args.profiles or args.surveyed else [], args.out)
     with session.running("classifier", options, listed) as lab:
         if pooled:
             pools.fill(lab, pooled)
@@ -281,7 +289,8 @@ def main() -> bool:
         record(args)
     folders = [args.out, *args.shares]
     figures = lab_figures(folders) + turn_figures(folders, args.turn)
-    figures += use_figures(folders, None if args.quick else args.flows_per_recording)
+    least_use = None if args.quick or args.surveyed else args.flows_per_recording
+    figures += use_figures(folders, least_use)
     if args.only == "record":
         return report("classifier", args.seed, figures)
     if args.budget or args.arms > 1 or args.turn:

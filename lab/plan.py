@@ -60,6 +60,9 @@ class Options:
     # lab has CUBIC. Turn it on after a change to the sender. See journal/decisions/bbr.md.
     bbr: bool = os.environ.get("LAB_BBR") == "1"
     persona: str = "libcurl"
+    # Ordinary visits start in bursts like a page's, and not each by itself. Off, since P5 is judged
+    # without. Turn it on as a second test. See journal/decisions/second-tests.md.
+    bursts: bool = False
     systems: tuple[str, ...] = ("linux",)  # whose TCP headers the clients have, in turn
     client_flags: tuple[str, ...] = ()
     relay_settings: tuple[str, ...] = ()  # extra lines for each relay in the fleet file
@@ -113,6 +116,8 @@ class Options:
             raise LabError(f"{', '.join(LASTING_DECOYS)} go with --lasting")
         if any((name in SURVEYED_DECOYS + LASTING_DECOYS) != self.surveyed for name in self.decoys):
             raise LabError(f"{', '.join(SURVEYED_DECOYS)} go with --surveyed, and no others do")
+        if self.surveyed and self.bursts:
+            raise LabError("--surveyed has no --bursts: its visitors load real pages")
         if self.surveyed and self.catalogue:
             raise LabError("--surveyed has no --catalogue")
         if not 0 <= self.untapped < self.bundle:

@@ -33,6 +33,8 @@ def _show(title: str, scores: Scores) -> None:
     for group in scores.groups.values():
         for name, each in group.items():
             print(f"  {name:10} {each}")
+    print("  so many of one user's flows together:", ", ".join(
+        f"{size}: {each.accuracy:.1f}%" for size, each in scores.by_pool_size.items()))
     print(f"  caught at 0.1% false alarms: {scores.hits_at_rare_alarms:.2f}%", flush=True)
 
 

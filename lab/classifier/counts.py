@@ -5,6 +5,7 @@ it stands for a busy site's access log without the hours that it would take to f
 """
 
 import json
+import random
 import shutil
 import sys
 import zlib
@@ -12,26 +13,39 @@ from pathlib import Path
 
 from lab import lifecycle
 from lab.classifier import scripts
+from lab.errors import LabError
 from lab.network import server_name
 from lab.plan import Host, Options
 from lab.runtime import PROGRAMS, Lab, in_parallel, lab_name, run
+from lab.traffic import readers
 from lab.traffic.assets import LAB_WEB, document_root
-from lab.traffic.sites import ALL
+from lab.traffic.sites import ALL, SURVEYED
 
 # A day of a site that has a visitor each second.
 VISITS = 100_000
 
 
+def _requests(decoy: str, visits: int, seed: int) -> list[str]:
+    """Of a surveyed site only the pages, since no plan knows what a browser loads for them."""
+    if readers.has_readers(decoy):
+        dice = random.Random(seed)
+        return [page for _ in range(visits) for page in readers.draw_pages(decoy, dice)]
+    plans = run([LAB_WEB, "plan", "--decoy", decoy, "--visits", visits, "--rate", visits,
+                 "--seed", seed])
+    return [request["path"] for plan in plans.splitlines()
+            for stage in json.loads(plan)["stages"] for request in stage["requests"]]
+
+
 def write_log(path: Path, decoy: str, visits: int, seed: int) -> None:
     """In the combined format. The sizes are left out, since the product measures them."""
-    plans = run([LAB_WEB, "plan", "--decoy", decoy, "--visits", visits, "--rate", visits,
-                 "--seed", zlib.crc32(f"{seed} log".encode())])
     with path.open("w") as log:
-        for plan in plans.splitlines():
-            log.writelines(
-                f'192.0.2.1 - - [01/Jan/2027:00:00:00 +0000] "GET {request["path"]} HTTP/2.0"'
-                ' 200 - "-" "Mozilla/5.0"\n'
-                for stage in json.loads(plan)["stages"] for request in stage["requests"])
+        log.writelines(f'192.0.2.1 - - [01/Jan/2027:00:00:00 +0000] "GET {target} HTTP/2.0" 200 -'
+                       ' "-" "Mozilla/5.0"\n'
+                       for target in _requests(decoy, visits, zlib.crc32(f"{seed} log".encode())))
+
+
+def _has_log(decoy: str) -> bool:
+    return ALL[decoy].static and not ALL[decoy].embedded
 
 
 def write_public(path: Path, decoy: str, types: str = "*") -> None:
@@ -44,7 +58,9 @@ def write_public(path: Path, decoy: str, types: str = "*") -> None:
 def count(lab: Lab, decoy: Host, profile: Path, source: list[object]) -> str:
     """`source` names a log or a tally. Returns what refractctl said."""
     public = lab.dir / f"{decoy.name}.public"
-    write_public(public, decoy.name, "*.html" if decoy.name == "docs" else "*")
+    public.touch()
+    if not lab.plan.options.surveyed:
+        write_public(public, decoy.name, "*.html" if decoy.name == "docs" else "*")
     return lab.output(lab.plan.operator, [
         PROGRAMS / "refractctl", "profile", "count", profile.absolute(), *source, "--pause", 0,
         "--public", public, "--address", *decoy.addresses])
@@ -55,20 +71,25 @@ def count_from_logs(profiles: dict[str, Path], visits: int, seed: int) -> None:
     def count_one(decoy: Host) -> None:
         log = lab.dir / f"{decoy.name}.access.log"
         write_log(log, decoy.name, visits, seed)
-        said = count(lab, decoy, profiles[decoy.name], ["--log", log])
+        try:
+            said = count(lab, decoy, profiles[decoy.name], ["--log", log])
+        except LabError as error:
+            if "would gain" not in str(error):
+                raise
+            said = "No visit would gain, so it is remixed as before.\n"
         print(f"Counted {visits} visits to {server_name(decoy)}.\n{said}", file=sys.stderr)
 
     name = f"{lab_name()[:32]}-count"
-    if decoys := tuple(decoy for decoy in profiles if ALL[decoy].static):
+    if decoys := tuple(decoy for decoy in profiles if _has_log(decoy) and visits):
         with lifecycle.cleaned_up(name):
-            lab = lifecycle.start_network(
-                name, Options(clients=1, seed=seed, decoys=decoys, product=False))
+            lab = lifecycle.start_network(name, Options(
+                clients=1, seed=seed, decoys=decoys, surveyed=decoys[0] in SURVEYED, product=False))
             in_parallel(count_one, lab.plan.decoys)
 
 
 def copies(folder: Path, listed: dict[str, Path], batches: dict[str, list[Path]], visits: int,
            seed: int) -> tuple[dict[str, Path], dict[str, list[Path]]]:
-    """With counts. `decoy add-batch` would count the batches too, but the censor must have them."""
+    """Named as the censor needs them, and with the counts of so many visits, if any."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     folder = folder.absolute()
@@ -78,5 +99,5 @@ def copies(folder: Path, listed: dict[str, Path], batches: dict[str, list[Path]]
                for decoy, paths in batches.items()}
     count_from_logs(listed, visits, seed)
     in_parallel(run, [[scripts.PROGRAM, "vouch", path, "--counted", listed[decoy]]
-                      for decoy in listed if ALL[decoy].static for path in batches[decoy]])
+                      for decoy in listed if _has_log(decoy) for path in batches[decoy]])
     return listed, batches

@@ -10,6 +10,7 @@ from lab.classifier.dataset import TEST, TRAIN, Dataset
 from lab.classifier.models import Verdict
 
 _POOLED_FLOWS = 20
+_POOL_SIZES = (2, 5, 10, 20, 50, 100)
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class Scores:
     groups: dict[str, dict[str, Score]]  # By decoy, by route and by address family.
     hits_at_rare_alarms: float  # The percentage of suspects caught at 0.1% false alarms.
     pooled: Score  # Judging 20 flows of one client and class together.
+    by_pool_size: dict[int, Score]  # The same for other numbers, as far as clients have so many.
 
 
 def score(data: Dataset, verdict: Verdict) -> Scores:
@@ -62,15 +64,17 @@ def score(data: Dataset, verdict: Verdict) -> Scores:
         verdict.model, verdict.validation, len(data.names), len(set(clients)),
         int(np.sum(data.split == TRAIN)), Score.of(right), groups,
         100 * float(np.mean(suspicion[suspect] > alarm)),
-        _pooled(suspicion, suspect, clients[test]),
+        _pooled(suspicion, suspect, clients[test], _POOLED_FLOWS),
+        {size: pooled for size in _POOL_SIZES
+         if (pooled := _pooled(suspicion, suspect, clients[test], size)).flows},
     )
 
 
-def _pooled(suspicion: Array, suspect: Array, clients: Array) -> Score:
+def _pooled(suspicion: Array, suspect: Array, clients: Array, size: int) -> Score:
     right = []
     for client in np.unique(clients):
         for label in (False, True):
             own = suspicion[(clients == client) & (suspect == label)]
-            pools = own[:len(own) - len(own) % _POOLED_FLOWS].reshape(-1, _POOLED_FLOWS)
+            pools = own[:len(own) - len(own) % size].reshape(-1, size)
             right += list((pools.mean(axis=1) > 0.5) == label)
     return Score.of(np.array(right))

@@ -24,7 +24,7 @@ from lab.traffic.assets import LAB_WEB
 from lab.traffic.devtools import DevTools, chromium
 
 _SCRIPT = Path(__file__).with_name("visit.js").read_text()
-_FLAGS = [
+FLAGS = [
     "--enable-benchmarking", "--enable-net-benchmarking",  # For closeConnections().
     "--disable-web-security", "--disable-background-timer-throttling",
     # No tab shows anything, and each would start a second renderer that it never uses.
@@ -103,7 +103,7 @@ async def main(issuer: Path, tabs: int, arguments: list[str]) -> None:
     plans = await asyncio.create_subprocess_exec(LAB_WEB, "plan", *arguments,
                                                  stdout=asyncio.subprocess.PIPE)
     assert plans.stdout
-    async with chromium([*_FLAGS, trust(issuer)]) as tools, asyncio.TaskGroup() as visits:
+    async with chromium([*FLAGS, trust(issuer)]) as tools, asyncio.TaskGroup() as visits:
         visitor = Visitor(tools)
         await tools.call("Browser.getVersion")
         await visitor.open_tabs(tabs)
