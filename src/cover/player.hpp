@@ -44,6 +44,8 @@ class Player {
   void handle_bytes(uint64_t total, Instant at);
   // The peer's FIN or reset, or an alert out of turn. Only the closing steps are left.
   void handle_close(Instant at);
+  // Its own last step, or before any the visit's start, came no sooner than this.
+  void postpone(Instant at) { times_[side_].back() = std::max(times_[side_].back(), at); }
   // Leaves out all but the closing steps, which are due at once.
   void leave(Instant now);
 

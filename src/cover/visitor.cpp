@@ -216,6 +216,8 @@ void Visitor::handle_relay_record(size_t size, Instant now) {
 
 void Visitor::handle_close(Instant now) { state_->player.handle_close(now); }
 
+void Visitor::postpone(Instant at) { state_->player.postpone(at); }
+
 void Visitor::leave(Instant now) { state_->player.leave(now); }
 
 Instant Visitor::next_timer() const { return std::min(state_->next_step(), state_->next_update()); }

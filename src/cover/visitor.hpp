@@ -48,6 +48,8 @@ class Visitor {
   void handle_relay_record(size_t size, Instant now);
   // The server's close_notify, FIN or reset.
   void handle_close(Instant now);
+  // As in Player.
+  void postpone(Instant at);
   // Leaves out all but the closing steps.
   void leave(Instant now);
 

@@ -1,6 +1,6 @@
 #include "tls/key_schedule.hpp"
 
-#include <openssl/hmac.h>
+#include <openssl/core_names.h>
 
 #include "tls/openssl.hpp"
 
@@ -16,10 +16,28 @@ const EVP_MD* hash_function(CipherSuite suite) {
   return suite == CipherSuite::kAes256Gcm ? sha384 : sha256;
 }
 
+using MacContext = Owned<EVP_MAC_CTX, EVP_MAC_CTX_free>;
+
+MacContext hmac_with(std::string digest) {
+  const Owned<EVP_MAC, EVP_MAC_free> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
+  MacContext context(EVP_MAC_CTX_new(mac.get()));
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+      OSSL_PARAM_construct_end()};
+  require(EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+  return context;
+}
+
+// HMAC() would look its algorithms up for each of the twenty calls before a client's Finished.
 Digest hmac(CipherSuite suite, ByteView key, ByteView bytes) {
+  static const MacContext sha256 = hmac_with("SHA256");
+  static const MacContext sha384 = hmac_with("SHA384");
+  const MacContext context(
+      EVP_MAC_CTX_dup((suite == CipherSuite::kAes256Gcm ? sha384 : sha256).get()));
   Digest result{.size = static_cast<uint8_t>(hash_size(suite))};
-  require(HMAC(hash_function(suite), key.data(), static_cast<int>(key.size()), bytes.data(),
-               bytes.size(), result.bytes.data(), nullptr) != nullptr);
+  require(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
+          EVP_MAC_update(context.get(), bytes.data(), bytes.size()) == 1 &&
+          EVP_MAC_final(context.get(), result.bytes.data(), nullptr, result.bytes.size()) == 1);
   return result;
 }
 

@@ -4,7 +4,6 @@
 
 #include "crypto/key.hpp"
 #include "tls/finite_field.hpp"
-#include "tls/ml_kem.hpp"
 #include "tls/openssl.hpp"
 
 namespace refract::tls {
@@ -80,7 +79,7 @@ std::optional<Bytes> ecdh(const EC_GROUP* curve, ByteView private_key, ByteView 
 }
 
 // Shares, private keys and the secret all put ML-KEM first and X25519 second.
-std::optional<Bytes> hybrid(ByteView private_key, ByteView peer) {
+std::optional<Bytes> hybrid(const MlKem& kem, ByteView private_key, ByteView peer) {
   if (peer.size() != MlKem::kCiphertextSize + kX25519Size) {
     return std::nullopt;
   }
@@ -88,8 +87,7 @@ std::optional<Bytes> hybrid(ByteView private_key, ByteView peer) {
   if (!classic) {
     return std::nullopt;
   }
-  Bytes shared = to_bytes(
-      MlKem::decapsulate(private_key.first(MlKem::kSeedSize), peer.first(MlKem::kCiphertextSize)));
+  Bytes shared = to_bytes(kem.decapsulate(peer.first(MlKem::kCiphertextSize)));
   append(shared, *classic);
   return shared;
 }
@@ -133,7 +131,7 @@ std::optional<KeyShare> KeyShare::generate(Group group, const Entropy& entropy) 
     }
     case Group::kX25519MlKem768: {
       const ByteView secret = draw(MlKem::kSeedSize + kX25519Size);
-      share.public_key_ = MlKem::public_key(secret.first(MlKem::kSeedSize));
+      share.public_key_ = share.kem_.emplace(secret.first(MlKem::kSeedSize)).public_key();
       append(share.public_key_, crypto::public_key(to_key(secret.last(kX25519Size))));
       return share;
     }
@@ -151,7 +149,7 @@ std::optional<Bytes> KeyShare::finish(ByteView peer, uint16_t version) const {
     case Group::kX448:
       return x448(private_key_, peer);
     case Group::kX25519MlKem768:
-      return hybrid(private_key_, peer);
+      return hybrid(kem_.value(), private_key_, peer);
     default:
       return ecdh(nist_curve(group_), private_key_, peer, version);
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "tls/ml_kem.hpp"
 #include "tls/protocol.hpp"
 #include "wire/bytes.hpp"
 
@@ -28,6 +29,7 @@ class KeyShare {
   Group group_{};
   Bytes private_key_;
   Bytes public_key_;
+  std::optional<MlKem> kem_;
 };
 
 }  // namespace refract::tls

@@ -155,9 +155,11 @@ Poly noise(ByteView seed, uint8_t counter) {
   return f;
 }
 
+}  // namespace
+
 // Algorithm 13.
-struct KeyPair {
-  explicit KeyPair(ByteView seed) {
+struct MlKem::KeyPair {
+  explicit KeyPair(ByteView seed) : z(to_bytes(seed.last(32))) {
     const auto both = keccak<64>(EVP_sha3_512(), seed.first(32), ByteArray<1>{kRank});
     const ByteView rho = ByteView(both).first(32);
     const ByteView sigma = ByteView(both).last(32);
@@ -170,6 +172,7 @@ struct KeyPair {
       pack(public_key, t[i], kExactBits);
     }
     append(public_key, rho);
+    public_hash = keccak<32>(EVP_sha3_256(), public_key);
   }
 
   // Algorithm 14.
@@ -203,23 +206,24 @@ struct KeyPair {
   std::array<Vector, kRank> a;
   Vector s;
   Vector t;
+  Bytes z;
   Bytes public_key;
+  ByteArray<32> public_hash;
 };
 
-}  // namespace
+MlKem::MlKem(ByteView seed) : keys_(std::make_shared<KeyPair>(seed)) {}
 
-Bytes MlKem::public_key(ByteView seed) { return KeyPair(seed).public_key; }
+const Bytes& MlKem::public_key() const { return keys_->public_key; }
 
 // Algorithm 18.
-ByteArray<32> MlKem::decapsulate(ByteView seed, ByteView ciphertext) {
-  const KeyPair keys(seed);
+ByteArray<32> MlKem::decapsulate(ByteView ciphertext) const {
+  const KeyPair& keys = *keys_;
   const Bytes message = keys.decrypt(ciphertext);
-  const auto both =
-      keccak<64>(EVP_sha3_512(), message, keccak<32>(EVP_sha3_256(), keys.public_key));
+  const auto both = keccak<64>(EVP_sha3_512(), message, keys.public_hash);
   const bool honest =
       crypto::same_bytes(keys.encrypt(message, ByteView(both).last(32)), ciphertext);
   const auto keep = static_cast<uint8_t>(-static_cast<int>(honest));
-  auto secret = keccak<32>(EVP_shake256(), seed.last(32), ciphertext);
+  auto secret = keccak<32>(EVP_shake256(), keys.z, ciphertext);
   for (size_t i = 0; i < secret.size(); ++i) {
     secret[i] ^= (secret[i] ^ both[i]) & keep;
   }

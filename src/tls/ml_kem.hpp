@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "wire/bytes.hpp"
 
 namespace refract::tls {
@@ -11,10 +13,17 @@ class MlKem {
   static constexpr size_t kPublicSize = 1184;
   static constexpr size_t kCiphertextSize = 1088;
 
-  // The seed is d and then z.
-  static Bytes public_key(ByteView seed);
+  // The seed is d and then z. It is expanded here, so that this is done before the answer comes.
+  explicit MlKem(ByteView seed);
+
+  [[nodiscard]] const Bytes& public_key() const;
   // A forged ciphertext gives a secret that its sender does not know.
-  static ByteArray<32> decapsulate(ByteView seed, ByteView ciphertext);
+  [[nodiscard]] ByteArray<32> decapsulate(ByteView ciphertext) const;
+
+ private:
+  struct KeyPair;
+
+  std::shared_ptr<const KeyPair> keys_;
 };
 
 }  // namespace refract::tls

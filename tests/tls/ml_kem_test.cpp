@@ -18,11 +18,11 @@ TEST(MlKem, AgreesWithOpenssl) {
   size_t count = 0;
   for (std::string seed, ciphertext, key, secret; vectors >> seed >> ciphertext >> key >> secret;
        ++count) {
-    const Bytes public_key = MlKem::public_key(hex(seed));
+    const Bytes public_key = MlKem(hex(seed)).public_key();
     ByteArray<32> digest;
     SHA256(public_key.data(), public_key.size(), digest.data());
     EXPECT_EQ(to_hex(digest), key);
-    EXPECT_EQ(to_hex(MlKem::decapsulate(hex(seed), hex(ciphertext))), secret);
+    EXPECT_EQ(to_hex(MlKem(hex(seed)).decapsulate(hex(ciphertext))), secret);
   }
   EXPECT_EQ(count, 4);
 }
@@ -43,7 +43,7 @@ TEST(HybridExchange, PutsMlKemBeforeX25519InBothSharesAndTheSecret) {
 
   const auto entropy = [&](MutableBytes out) { std::ranges::copy(hex(seed + ours), out.begin()); };
   const KeyShare share = KeyShare::generate(Group::kX25519MlKem768, entropy).value();
-  EXPECT_EQ(to_hex(share.public_key()), to_hex(MlKem::public_key(hex(seed))) + sent);
+  EXPECT_EQ(to_hex(share.public_key()), to_hex(MlKem(hex(seed)).public_key()) + sent);
   EXPECT_EQ(share.finish(hex(ciphertext + theirs)), hex(secret + agreed));
 }
 

@@ -1,6 +1,5 @@
 #include "client/flows/flow.hpp"
 
-#include "cover/pace.hpp"
 #include "tls/clear_records.hpp"
 #include "tls/messages.hpp"
 #include "tunnel/cookie_frames.hpp"
@@ -30,14 +29,6 @@ Progress progress_of(const tls::Failure& failure) {
          : failure.reason == tls::kOtherHost || failure.reason == tls::kUnknownIssuer
              ? kUntrustedCertificate
              : kBadHandshake;
-}
-
-cover::Pace pace_of(const Card& card, const Flow::Context& context) {
-  return {*card.profile, context.host.yardstick()};
-}
-
-Duration work_on(cover::Flight flight, const Card& card, const Flow::Context& context) {
-  return pace_of(card, context).of(draw_gap(*card.profile, flight, context.random));
 }
 
 }  // namespace
@@ -82,6 +73,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
       tunnel_id_(tunnel_id),
       tag_(tag),
       lane_(tunnel::Role::kClient, tag.secret),
+      pace_(*card_.profile, context.host.yardstick()),
       head_start_(context.host.reaction_time()),
       started_(now),
       last_progress_(now),
@@ -91,13 +83,15 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
     session_.reset();
   }
   context_.host.connect(socket_, decoy_->endpoint());
+  auto ticket = card_.seed.resumed() ? decoy_->take_ticket(now) : std::nullopt;
+  expects_resumption_ = ticket.has_value();
   // The hello is made while the SYN is under way, so that it is never later than a real one.
   tls_.emplace(
       station_->persona_at(*decoy_), station_->roots,
       tls::ClientOptions{.server_name = decoy_->name(),
                          .random = tag_.random,
                          .session_id = tag_.session_id,
-                         .ticket = card_.seed.resumed() ? decoy_->take_ticket(now) : std::nullopt,
+                         .ticket = std::move(ticket),
                          .wall_time = context_.host.wall_time(),
                          .for_socket = opens_socket(*card_.profile, card_.seed)},
       context_.random, now + decoy_->round_trip());
@@ -110,7 +104,7 @@ void Flow::handle_connected(Instant now) {
   origin_ = now - decoy_->round_trip();
   connected_ = true;
   collect_tls_output();
-  held_until_ = now + work_on(cover::Flight::kHello, card_, context_);
+  held_until_ = now + work_on(cover::Flight::kHello);
 }
 
 // How a program reads shows in the window that its kernel advertises. It fills a buffer, or takes
@@ -315,28 +309,47 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
   } else if (tls_->state() == tls::Client::State::kEstablished && !is_misprofiled_) {
     begin_visit(now);
   } else if (!output_.empty() && held_until_ == kNever) {
-    held_until_ = now + work_on(cover::Flight::kSecondHello, card_, context_);
+    held_until_ = now + work_on(cover::Flight::kSecondHello);
   }
+}
+
+Duration Flow::work_on(cover::Flight flight) const {
+  return pace_.of(draw_gap(*card_.profile, flight, context_.random));
+}
+
+Flow::Prepared Flow::prepare_visit(bool resumed) const {
+  const Duration round_trip = decoy_->round_trip();
+  const cover::Seed seed = card_.seed.with_resumed(resumed).with_round_trip(round_trip);
+  cover::Visit visit = draw(*card_.profile, seed);
+  Timeline timeline(visit, round_trip, decoy_->horizon());
+  pace_.apply(visit);
+  return {seed,
+          round_trip,
+          std::move(timeline),
+          {*card_.profile, std::move(visit), context_.random, started_, context_.host.system()}};
 }
 
 void Flow::begin_visit(Instant now) {
   decoy_->answered_within(handshake_time_ - connect_time_);
   const auto flight =
       tls_->session().resumed ? cover::Flight::kResumedFinished : cover::Flight::kFinished;
-  held_until_ = now + work_on(flight, card_, context_);
+  held_until_ = now + work_on(flight);
   const auto protocol = card_.profile->protocol_of(opens_socket(*card_.profile, card_.seed));
   is_misprofiled_ = (tls_->session().protocol == "h2") != (protocol == cover::Protocol::kHttp2);
   if (is_misprofiled_) {
     return;
   }
-  card_.seed =
-      card_.seed.with_resumed(tls_->session().resumed).with_round_trip(decoy_->round_trip());
-  cover::Visit visit = draw(*card_.profile, card_.seed);
-  card_.timeline = Timeline(visit, decoy_->round_trip(), decoy_->horizon());
+  // The server may have declined the ticket, or the SYN's round trip may have misled.
+  if (!prepared_ || prepared_->seed.resumed() != tls_->session().resumed ||
+      prepared_->round_trip > 2 * decoy_->round_trip()) {
+    prepared_ = prepare_visit(tls_->session().resumed);
+  }
+  card_.seed = prepared_->seed;
+  card_.timeline = std::move(prepared_->timeline);
   origin_ = now - 2 * decoy_->round_trip();
-  pace_of(card_, context_).apply(visit);
-  visitor_.emplace(*card_.profile, std::move(visit), context_.random, held_until_,
-                   context_.host.system());
+  visitor_ = std::move(prepared_->visitor);
+  visitor_->postpone(held_until_);
+  prepared_.reset();
 }
 
 void Flow::handle_own_record(const tunnel::Lane::Opened& opened, size_t size, Instant now) {
@@ -396,6 +409,10 @@ void Flow::play(Instant now) {
   }
   held_until_ = kNever;
   flush();
+  // The server's answer is a round trip away, and nothing must delay the Finished after it.
+  if (connected_ && !visitor_ && !prepared_) {
+    prepared_ = prepare_visit(expects_resumption_);
+  }
   if (is_misprofiled_) {
     // As a browser does with a connection that it turns out not to need.
     tls_->close();

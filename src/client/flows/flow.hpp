@@ -3,6 +3,7 @@
 #include "client/decoys/decoy.hpp"
 #include "client/host.hpp"
 #include "client/tunnels/session.hpp"
+#include "cover/pace.hpp"
 #include "cover/visitor.hpp"
 #include "crypto/offer.hpp"
 #include "tls/client.hpp"
@@ -114,6 +115,16 @@ class Flow {
   [[nodiscard]] bool expects_greeting(Instant now) const;
 
  private:
+  // A visit that is ready to begin.
+  struct Prepared {
+    cover::Seed seed;
+    Duration round_trip;
+    Timeline timeline;
+    cover::Visitor visitor;
+  };
+
+  [[nodiscard]] Duration work_on(cover::Flight flight) const;
+  [[nodiscard]] Prepared prepare_visit(bool resumed) const;
   void handle_record(ByteView record, Instant now);
   void handle_tls_record(ByteView record, Instant now);
   void handle_own_record(const tunnel::Lane::Opened& opened, size_t size, Instant now);
@@ -150,6 +161,8 @@ class Flow {
   tunnel::Lane lane_;
 
   std::optional<tls::Client> tls_;
+  // From the hello's sending to the handshake's end.
+  std::optional<Prepared> prepared_;
   std::optional<cover::Visitor> visitor_;
   tls::RecordSplitter splitter_;
   // Every byte sent so far, for as long as an offer may follow.
@@ -159,6 +172,7 @@ class Flow {
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
 
+  cover::Pace pace_;
   // A learned gap already holds the real program's waking up, so ours must not come on top.
   Duration head_start_;
   Instant started_;
@@ -178,6 +192,7 @@ class Flow {
   // How many of the last records that it wrote were full.
   size_t full_records_ = 0;
   bool connected_ = false;
+  bool expects_resumption_ = false;
   // The decoy has chosen another version of HTTP than its profile's, so no visit can be played.
   bool is_misprofiled_ = false;
   bool proved_ = false;
