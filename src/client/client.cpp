@@ -33,7 +33,7 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
     : host_(host),
       most_streams_(options.most_streams),
       decoys_(random),
-      flows_({host, random, *this}),
+      flows_({host, random, *this, own_times_}),
       requests_(std::move(bundle), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, shortage_, rates_, random}, options.scheduler,
                now) {
@@ -181,7 +181,12 @@ void Client::handle_timer(Instant now) {
   for (const SocketId socket : flows_.take_due(now)) {
     with_flow(socket, now, [&](Flow& flow) { flow.handle_timer(now); });
   }
-  if (planner_.next_timer() <= now) {
+  // A step that is late shows on the wire, and a plan that is a little late does not.
+  constexpr int kMostPatience = 3;
+  const Duration planning = host_.planning_time();
+  plan_waits_ = planner_.next_timer() <= now && flows_.next_timer() < now + planning &&
+                planner_.next_timer() > now - kMostPatience * planning;
+  if (planner_.next_timer() <= now && !plan_waits_) {
     plan(now);
   }
 }

@@ -63,7 +63,7 @@ class Client : private Flow::Listener {
 
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const {
-    return std::min(planner_.next_timer(), flows_.next_timer());
+    return std::min(plan_waits_ ? kNever : planner_.next_timer(), flows_.next_timer());
   }
 
   // Streams, as in tunnel::Tunnel, but nothing is written before kReady. Every open() needs its
@@ -122,6 +122,7 @@ class Client : private Flow::Listener {
   Host& host_;
   size_t most_streams_;
   WorkingSet decoys_;
+  cover::OwnTimes own_times_;
   Flows flows_;
   Streams streams_;
   Sessions sessions_{streams_, decoys_,
@@ -130,6 +131,8 @@ class Client : private Flow::Listener {
   DecoyRates rates_;
   ControlRequests requests_;
   Planner planner_;
+  // For the next timer of a flow.
+  bool plan_waits_ = false;
   // The state, but for any shortage.
   Status reach_ = Status::kConnecting;
   Status status_ = Status::kConnecting;

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "config/bundle.hpp"
+#include "cover/pace.hpp"
 #include "cover/system.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
@@ -76,8 +77,11 @@ class Host {
   virtual std::string system_roots() { return {}; }
   // How late the machine's timers typically fire.
   virtual Duration reaction_time() { return 0s; }
-  // As a profile's yardstick, for this machine.
-  virtual Duration yardstick() { return 0s; }
+  virtual cover::Machine machine() { return {}; }
+  // How long the client has been waiting and working since an event that it is handling.
+  virtual Duration time_since(Instant /*event*/) { return 0s; }
+  // For about how long a plan may keep it from all else.
+  virtual Duration planning_time() { return 0s; }
 
   virtual void status_changed(Status /*status*/) {}
   // Said once, when small talk or pushes first wait for the idle budget.

@@ -26,8 +26,6 @@ static_assert(uint64_t{Seed::kMostDealt + 1} << kDealtAt == uint64_t{1} << Seed:
 // The last step of each side that something waits for, counted from 1. Zero is the visit's start.
 using Anchor = PerSide<uint32_t>;
 
-uint16_t any_rank(crypto::Random& random) { return Reader(random.bytes<2>()).u16(); }
-
 bool streams(const Recording& recording) {
   return recording.socket || recording.abandoned || !recording.pauses.server.empty();
 }
@@ -500,22 +498,9 @@ const Recording& outline_of(const Profile& profile, Seed seed) {
   return Composer(profile, seed).pick_sources().first;
 }
 
-Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random) {
-  return std::min<Duration>(
-      1us * profile.flight_gaps[static_cast<size_t>(flight)].at(any_rank(random)), kLongestFlight);
-}
-
-// The work on a hello is always the same, so what one took over the median was such a wait.
-Duration draw_wake_up(const Profile& profile, crypto::Random& random) {
-  // At most arrivals of a download the program is still running.
-  constexpr int kArrivalsPerSleep = 3;
-  constexpr Duration kLongest = 40ms;
-  if (random.below(kArrivalsPerSleep) != 0) {
-    return 0ns;
-  }
-  const Quantiles& hellos = profile.flight_gaps[static_cast<size_t>(Flight::kHello)];
-  const Duration usual = 1us * hellos.at(UINT16_MAX / 2);
-  return std::clamp(draw_gap(profile, Flight::kHello, random) - usual, 0ns, kLongest);
+Duration gap_before(const Profile& profile, Flight flight, uint16_t rank) {
+  return std::min<Duration>(1us * profile.flight_gaps[static_cast<size_t>(flight)].at(rank),
+                            kLongestFlight);
 }
 
 }  // namespace refract::cover

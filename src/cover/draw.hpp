@@ -59,9 +59,9 @@ const Recording& outline_of(const Profile& profile, Seed seed);
 
 // From the arrival of what a flight answers to its sending: the real client program's computing
 // time, which ours waits out.
-Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random);
+Duration gap_before(const Profile& profile, Flight flight, uint16_t rank);
 
-// How long the real program waited for a core when bytes came: mostly not at all.
-Duration draw_wake_up(const Profile& profile, crypto::Random& random);
+// A place in any Quantiles.
+inline uint16_t any_rank(crypto::Random& random) { return Reader(random.bytes<2>()).u16(); }
 
 }  // namespace refract::cover

@@ -1,23 +1,74 @@
 #include "cover/pace.hpp"
 
-namespace refract::cover {
+#include "cover/draw.hpp"
 
-Pace::Pace(const Profile& profile, Duration yardstick) {
+namespace refract::cover {
+namespace {
+
+// A longer one shows a machine that stood still, and us with it.
+constexpr Duration kLongestWait = 40ms;
+
+}  // namespace
+
+Pace::Pace(const Profile& profile, Machine machine)
+    : profile_(&profile), waits_(std::move(machine.waits)) {
   constexpr double kWidest = 10;
-  if (profile.yardstick_ns > 0 && yardstick > 0ns) {
-    ratio_ = std::clamp<double>(yardstick / (1.0ns * profile.yardstick_ns), 1 / kWidest, kWidest);
+  if (profile.yardstick_ns > 0 && machine.yardstick > 0ns) {
+    ratio_ = std::clamp<double>(machine.yardstick / (1.0ns * profile.yardstick_ns), 1 / kWidest,
+                                kWidest);
   }
 }
 
-void Pace::apply(Visit& visit) const {
+// The work on a hello is always the same, so what one took over the median was a wait.
+Duration Pace::recorded_wait(uint16_t rank) const {
+  return std::clamp(gap_before(*profile_, Flight::kHello, rank) -
+                        gap_before(*profile_, Flight::kHello, UINT16_MAX / 2),
+                    0ns, kLongestWait);
+}
+
+Duration Pace::added_wait(uint16_t rank) const {
+  return waits_.points.empty()
+             ? 0ns
+             : std::clamp(1us * waits_.at(rank) - recorded_wait(rank), 0ns, kLongestWait);
+}
+
+Duration Pace::draw_wait(crypto::Random& random) const {
+  return waits_.points.empty() ? 0ns : added_wait(any_rank(random));
+}
+
+Duration Pace::draw_wake_up(crypto::Random& random) const {
+  // At most arrivals of a download the program is still running.
+  constexpr int kArrivalsPerSleep = 3;
+  if (random.below(kArrivalsPerSleep) != 0) {
+    return 0ns;
+  }
+  const uint16_t rank = any_rank(random);
+  return recorded_wait(rank) + added_wait(rank);
+}
+
+void Pace::apply(Visit& visit, crypto::Random& random) const {
+  // A program does not sleep between writes that follow each other more closely.
+  constexpr Duration kShortestSleep = 200us;
   for (Step& step : visit.steps.client) {
+    const bool wakes = step.after_peer > 0 || step.gap >= kShortestSleep;
     if (step.gap < kLongGap) {
       step.gap = of(step.gap);
     }
     if (1us * step.busy_gap < kLongGap) {
       step.busy_gap = of(1us * step.busy_gap) / 1us;
     }
+    step.gap += wakes ? draw_wait(random) : 0ns;
   }
+}
+
+uint16_t OwnTimes::rank_of(Flight flight, Duration taken, crypto::Random& random) {
+  constexpr size_t kRemembered = 32;
+  std::deque<Duration>& latest = latest_.at(static_cast<size_t>(flight));
+  latest.resize(std::min(latest.size(), kRemembered - 1));
+  latest.push_front(taken);
+  const size_t quicker = std::ranges::count_if(latest, [&](Duration each) { return each < taken; });
+  const size_t equal = std::ranges::count(latest, taken);
+  return ((quicker << 16) + equal * any_rank(random)) / latest.size();
 }
 
 }  // namespace refract::cover

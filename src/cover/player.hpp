@@ -21,7 +21,7 @@ struct Write {
 };
 
 // Plays one side of a visit against a peer that plays the other. Gaps count from when a step was
-// due, so a late poll delays no later step.
+// due, so a late poll delays no later step unless postpone() says so.
 class Player {
  public:
   // `start` is when the client's Finished was sent, or arrived.

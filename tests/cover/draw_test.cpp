@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cover/pace.hpp"
 #include "cover/player.hpp"
 #include "cover/samples.hpp"
 
@@ -168,7 +169,7 @@ TEST(Draw, AClientWakesLateOnlyIfTheRecordedOneDid) {
     profile.flight_gaps[0] = {std::move(hellos)};
     int late = 0;
     for (int i = 0; i < 12'000; ++i) {
-      const Duration wait = draw_wake_up(profile, random);
+      const Duration wait = Pace(profile, {}).draw_wake_up(random);
       EXPECT_LE(wait, 40ms);
       late += wait > 0ns ? 1 : 0;
     }
@@ -181,7 +182,7 @@ TEST(Draw, AClientWakesLateOnlyIfTheRecordedOneDid) {
 TEST(Draw, NoFlightOutlastsARelaysWatch) {
   const Profile stalled{.flight_gaps = {{{{9'000'000}}}}};
   crypto::Random random(1);
-  EXPECT_EQ(draw_gap(stalled, Flight::kHello, random), 250ms);
+  EXPECT_EQ(gap_before(stalled, Flight::kHello, any_rank(random)), 250ms);
 }
 
 TEST(Draw, RarelyRepeatsThoughItHasFewRecordings) {

@@ -69,8 +69,8 @@ TEST(Learner, FindsEachStepsCauseFromEitherEnd) {
     EXPECT_EQ(visit.steps.client[1].size, kRecordFrame + get("/b").size());
     EXPECT_EQ(visit.steps.server[0].size, kRecordFrame + answer(5000).size());
     crypto::Random random(1);
-    EXPECT_EQ(draw_gap(profile, Flight::kHello, random), 1ms);
-    EXPECT_EQ(draw_gap(profile, Flight::kFinished, random), 2ms);
+    EXPECT_EQ(gap_before(profile, Flight::kHello, any_rank(random)), 1ms);
+    EXPECT_EQ(gap_before(profile, Flight::kFinished, any_rank(random)), 2ms);
   }
 }
 
@@ -322,7 +322,7 @@ TEST(Learner, TakesOutTheStallsOfABusyMachine) {
     const Profile profile = Profile::parse(learned.profile);
     crypto::Random random(1);
     for (uint64_t i = 0; i < 50; ++i) {
-      EXPECT_EQ(draw_gap(profile, Flight::kFinished, random), 2ms);
+      EXPECT_EQ(gap_before(profile, Flight::kFinished, any_rank(random)), 2ms);
       const Visit visit = draw(profile, {i << 9});
       const auto is_long = [](const Step& step) { return step.gap >= kLongGap; };
       EXPECT_EQ(std::ranges::count_if(visit.steps.client, is_long), 1) << "between the pages";

@@ -14,7 +14,8 @@ TEST(Pace, StretchesTheClientsWorkButNotItsPausesNorTheServer) {
   profile = Profile::parse(starter_profile(Profile::parse(profile.store())));
   const Visit drawn = draw(profile, {1 << 9});
   Visit slow = drawn;
-  Pace(profile, 60us).apply(slow);
+  crypto::Random random(1);
+  Pace(profile, {60us}).apply(slow, random);
   EXPECT_EQ(slow.steps.server, drawn.steps.server);
   ASSERT_GT(drawn.ending.client, 1);
   EXPECT_EQ(slow.steps.client[0].gap, 2 * drawn.steps.client[0].gap);
@@ -22,7 +23,43 @@ TEST(Pace, StretchesTheClientsWorkButNotItsPausesNorTheServer) {
 }
 
 TEST(Pace, ChangesNothingIfTheRecordingMachineIsUnknown) {
-  EXPECT_EQ(Pace(sample_profile(), 60us).of(3ms), 3ms);
+  const Profile profile = sample_profile();
+  EXPECT_EQ(Pace(profile, {60us}).of(3ms), 3ms);
+}
+
+// The slowest recorded hello had waited for 2 ms.
+TEST(Pace, AddsOnlyWhatThisMachinesWaitsHaveOverTheRecordedOnes) {
+  Profile profile = sample_profile({.calls = 9});
+  profile.flight_gaps[static_cast<size_t>(Flight::kHello)] = {{400, 500, 2500}};
+  const Visit drawn = draw(profile, {1 << 9});
+  crypto::Random random(1);
+  const auto longest_added = [&](const Quantiles& waits) {
+    Duration longest{};
+    for (int i = 0; i < 300; ++i) {
+      Visit visit = drawn;
+      Pace(profile, {.waits = waits}).apply(visit, random);
+      longest = std::max(longest, visit.steps.client[1].gap - drawn.steps.client[1].gap);
+      EXPECT_EQ(visit.steps.client.back(), drawn.steps.client.back()) << "it follows at once";
+    }
+    return longest;
+  };
+  EXPECT_EQ(longest_added({{0, 0, 1900}}), 0ms);
+  EXPECT_NEAR(longest_added({{0, 0, 5000}}) / 1.0ms, 2.9, 0.1);
+}
+
+TEST(OwnTimes, GiveASlowFlightAHighRankAndAllRanksEvenly) {
+  crypto::Random random(1);
+  OwnTimes times;
+  std::array<int, 4> quarters{};
+  for (int i = 0; i < 4000; ++i) {
+    const Duration taken = 100us * random.below(8);
+    const int quarter = times.rank_of(Flight::kFinished, taken, random) >> 14;
+    ++quarters.at(quarter);
+    EXPECT_TRUE(i < 32 || taken < 700us || quarter >= 2);
+  }
+  for (const int count : quarters) {
+    EXPECT_NEAR(count, 1000, 100);
+  }
 }
 
 }  // namespace

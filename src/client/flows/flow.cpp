@@ -73,7 +73,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
       tunnel_id_(tunnel_id),
       tag_(tag),
       lane_(tunnel::Role::kClient, tag.secret),
-      pace_(*card_.profile, context.host.yardstick()),
+      pace_(*card_.profile, context.host.machine()),
       head_start_(context.host.reaction_time()),
       started_(now),
       last_progress_(now),
@@ -86,15 +86,14 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
   auto ticket = card_.seed.resumed() ? decoy_->take_ticket(now) : std::nullopt;
   expects_resumption_ = ticket.has_value();
   // The hello is made while the SYN is under way, so that it is never later than a real one.
-  tls_.emplace(
-      station_->persona_at(*decoy_), station_->roots,
-      tls::ClientOptions{.server_name = decoy_->name(),
-                         .random = tag_.random,
-                         .session_id = tag_.session_id,
-                         .ticket = std::move(ticket),
-                         .wall_time = context_.host.wall_time(),
-                         .for_socket = opens_socket(*card_.profile, card_.seed)},
-      context_.random, now + decoy_->round_trip());
+  tls_.emplace(station_->persona_at(*decoy_), station_->roots,
+               tls::ClientOptions{.server_name = decoy_->name(),
+                                  .random = tag_.random,
+                                  .session_id = tag_.session_id,
+                                  .ticket = std::move(ticket),
+                                  .wall_time = context_.host.wall_time(),
+                                  .for_socket = opens_socket(*card_.profile, card_.seed)},
+               context_.random, now + decoy_->round_trip());
 }
 
 void Flow::handle_connected(Instant now) {
@@ -104,7 +103,7 @@ void Flow::handle_connected(Instant now) {
   origin_ = now - decoy_->round_trip();
   connected_ = true;
   collect_tls_output();
-  held_until_ = now + work_on(cover::Flight::kHello);
+  hold(cover::Flight::kHello, now);
 }
 
 // How a program reads shows in the window that its kernel advertises. It fills a buffer, or takes
@@ -136,7 +135,7 @@ Duration Flow::draw_wake_up() {
   const auto coming = std::span(visitor_->player().visit().steps.server).subspan(position().server);
   return coming.empty() || coming.front().size < kOverTwoSegments
              ? 0ns
-             : cover::draw_wake_up(*card_.profile, context_.random) - head_start_;
+             : pace_.draw_wake_up(context_.random) - head_start_;
 }
 
 void Flow::note_answer(Instant now) {
@@ -309,23 +308,22 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
   } else if (tls_->state() == tls::Client::State::kEstablished && !is_misprofiled_) {
     begin_visit(now);
   } else if (!output_.empty() && held_until_ == kNever) {
-    held_until_ = now + work_on(cover::Flight::kSecondHello);
+    hold(cover::Flight::kSecondHello, now);
   }
 }
 
-Duration Flow::work_on(cover::Flight flight) const {
-  return pace_.of(draw_gap(*card_.profile, flight, context_.random));
+void Flow::hold(cover::Flight flight, Instant cause) {
+  const uint16_t rank =
+      context_.own_times.rank_of(flight, context_.host.time_since(cause), context_.random);
+  held_until_ =
+      cause + pace_.of(gap_before(*card_.profile, flight, rank)) + pace_.draw_wait(context_.random);
 }
 
 Flow::Prepared Flow::prepare_visit(bool resumed) const {
-  const Duration round_trip = decoy_->round_trip();
-  const cover::Seed seed = card_.seed.with_resumed(resumed).with_round_trip(round_trip);
+  const cover::Seed seed = card_.seed.with_resumed(resumed).with_round_trip(decoy_->round_trip());
   cover::Visit visit = draw(*card_.profile, seed);
-  Timeline timeline(visit, round_trip, decoy_->horizon());
-  pace_.apply(visit);
+  pace_.apply(visit, context_.random);
   return {seed,
-          round_trip,
-          std::move(timeline),
           {*card_.profile, std::move(visit), context_.random, started_, context_.host.system()}};
 }
 
@@ -333,7 +331,7 @@ void Flow::begin_visit(Instant now) {
   decoy_->answered_within(handshake_time_ - connect_time_);
   const auto flight =
       tls_->session().resumed ? cover::Flight::kResumedFinished : cover::Flight::kFinished;
-  held_until_ = now + work_on(flight);
+  hold(flight, now);
   const auto protocol = card_.profile->protocol_of(opens_socket(*card_.profile, card_.seed));
   is_misprofiled_ = (tls_->session().protocol == "h2") != (protocol == cover::Protocol::kHttp2);
   if (is_misprofiled_) {
@@ -341,15 +339,14 @@ void Flow::begin_visit(Instant now) {
   }
   // The server may have declined the ticket, or the SYN's round trip may have misled.
   if (!prepared_ || prepared_->seed.resumed() != tls_->session().resumed ||
-      prepared_->round_trip > 2 * decoy_->round_trip()) {
+      prepared_->seed.round_trip() > 2 * decoy_->round_trip()) {
     prepared_ = prepare_visit(tls_->session().resumed);
   }
   card_.seed = prepared_->seed;
-  card_.timeline = std::move(prepared_->timeline);
   origin_ = now - 2 * decoy_->round_trip();
   visitor_ = std::move(prepared_->visitor);
-  visitor_->postpone(held_until_);
   prepared_.reset();
+  card_.timeline = Timeline(visitor_->player().visit(), decoy_->round_trip(), decoy_->horizon());
 }
 
 void Flow::handle_own_record(const tunnel::Lane::Opened& opened, size_t size, Instant now) {
@@ -407,7 +404,9 @@ void Flow::play(Instant now) {
   if (ended_ || (held_until_ != kNever && now + head_start_ < held_until_)) {
     return;
   }
-  held_until_ = kNever;
+  if (const Instant due = std::exchange(held_until_, kNever); due != kNever && visitor_) {
+    visitor_->postpone(std::max(due, now));
+  }
   flush();
   // The server's answer is a round trip away, and nothing must delay the Finished after it.
   if (connected_ && !visitor_ && !prepared_) {
@@ -422,9 +421,14 @@ void Flow::play(Instant now) {
   }
   while (visitor_ && !blocked_ && !ended_) {
     const bool awaited = server_waits();
+    const size_t done = position().client;
     const auto write = visitor_->poll(now + head_start_);
     if (!write) {
       return;
+    }
+    // A program that has had to wait is no quicker afterwards.
+    if (position().client > done) {
+      visitor_->postpone(now);
     }
     last_progress_ = now;
     awaiting_since_ = awaited ? now : awaiting_since_;

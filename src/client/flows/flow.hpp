@@ -57,6 +57,7 @@ class Flow {
     Host& host;
     crypto::Random& random;
     Listener& listener;
+    cover::OwnTimes& own_times;
   };
 
   // With no `session` it asks for a new tunnel. `tunnel_id` goes into its offer.
@@ -118,12 +119,11 @@ class Flow {
   // A visit that is ready to begin.
   struct Prepared {
     cover::Seed seed;
-    Duration round_trip;
-    Timeline timeline;
     cover::Visitor visitor;
   };
 
-  [[nodiscard]] Duration work_on(cover::Flight flight) const;
+  // Until the persona would have sent that flight.
+  void hold(cover::Flight flight, Instant cause);
   [[nodiscard]] Prepared prepare_visit(bool resumed) const;
   void handle_record(ByteView record, Instant now);
   void handle_tls_record(ByteView record, Instant now);

@@ -16,6 +16,7 @@
 #include "io/client/source_watch.hpp"
 #include "io/client/spending.hpp"
 #include "io/client/status_text.hpp"
+#include "io/client/wait_probe.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "io/system/roots.hpp"
@@ -140,6 +141,7 @@ class AsioService final : public Service, private client::Host {
   void run() override {
     // Now, since programs' connections may take every descriptor.
     os::prepare_insight();
+    goes_first_ = os::shorten_time_slice();
     spending_.update(local_date(), core_.spent());
     status_changed(core_.status());
     keep_notes();
@@ -320,7 +322,11 @@ class AsioService final : public Service, private client::Host {
   cover::System system() override { return os::kSystem; }
   WallTime wall_time() override { return wall_now(); }
   std::string system_roots() override { return io::system_roots(); }
-  Duration yardstick() override { return yardstick_.read(); }
+  cover::Machine machine() override {
+    return {yardstick_.read(), goes_first_ ? wait_probe_.read() : cover::Quantiles()};
+  }
+  Duration time_since(Instant event) override { return now() - event; }
+  Duration planning_time() override { return 1ms; }
   Duration reaction_time() override { return loop_.lateness(); }
 
   void status_changed(Status status) override {
@@ -400,6 +406,8 @@ class AsioService final : public Service, private client::Host {
   absl::btree_map<client::SocketId, std::shared_ptr<DecoySocket>> sockets_;
   std::ofstream flow_log_;
   Yardstick yardstick_;
+  WaitProbe wait_probe_;
+  bool goes_first_ = false;
   Duration clock_offset_ = clock_offset();
   SourceWatch source_watch_{io_};
   std::shared_ptr<void> device_;

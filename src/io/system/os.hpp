@@ -39,6 +39,9 @@ std::string root_certificates();
 void prepare_process();
 // Called after a last error message, which the user must get to read.
 void keep_message_visible();
+// The calling thread then gets a core sooner when it wakes, though no larger share of one. It needs
+// no privilege. False if the system has no such thing, as before Linux 6.12.
+bool shorten_time_slice();
 void return_large_blocks_when_freed();
 size_t descriptor_limit();
 // As far as it goes.

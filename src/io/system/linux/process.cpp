@@ -1,5 +1,6 @@
 #include <malloc.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -12,6 +13,24 @@ namespace refract::io::os {
 void prepare_process() { std::signal(SIGPIPE, SIG_IGN); }
 
 void keep_message_visible() {}
+
+bool shorten_time_slice() {
+  constexpr uint64_t kShortestNs = 100'000;
+  // The kernel's sched_attr, which C libraries do not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime, deadline, period;
+  } thread{};
+  const auto read = [&] { return syscall(SYS_sched_getattr, 0, &thread, sizeof thread, 0) == 0; };
+  if (!read()) {
+    return false;
+  }
+  thread.runtime = kShortestNs;
+  return syscall(SYS_sched_setattr, 0, &thread, 0) == 0 && read() && thread.runtime == kShortestNs;
+}
 
 // Left to itself, glibc raises this bound. musl has a fixed one.
 void return_large_blocks_when_freed() {

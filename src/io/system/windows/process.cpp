@@ -22,6 +22,8 @@ bool has_own_window() {
 
 }  // namespace
 
+bool shorten_time_slice() { return false; }
+
 void prepare_process() {
   if (has_own_window()) {
     SetConsoleOutputCP(CP_UTF8);
