@@ -18,6 +18,20 @@ Bytes http1_page() {
   return Writer().bytes(as_bytes(head)).bytes(Bytes(PageServer::kPageSize, 'p')).take();
 }
 
+// The page is its one message, and a Close follows.
+Bytes socket_with_page() {
+  constexpr std::string_view kHead =
+      "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\r\n";
+  return Writer()
+      .bytes(as_bytes(kHead))
+      .u8(0x82)
+      .u8(126)
+      .prefixed(2, Bytes(PageServer::kPageSize, 'p'))
+      .u8(0x88)
+      .u8(0)
+      .take();
+}
+
 Bytes http2_page(uint32_t stream) {
   Writer out;
   out.u24(1).u8(NGHTTP2_HEADERS).u8(NGHTTP2_FLAG_END_HEADERS).u32(stream).u8(0x88);
@@ -73,7 +87,10 @@ bool PageServer::serve(ByteView bytes) {
     tls_.outbox().send(ContentType::kApplicationData, http2_settings());
   }
   for (const cover::Piece& piece : *pieces) {
-    if (piece.last && piece.kind != cover::Piece::Kind::kControl) {
+    if (piece.head && piece.head->opens_socket) {
+      has_answered_ = true;
+      tls_.outbox().send(ContentType::kApplicationData, socket_with_page());
+    } else if (piece.last && piece.kind != cover::Piece::Kind::kControl) {
       has_answered_ = true;
       tls_.outbox().send(ContentType::kApplicationData,
                          is_http2() ? http2_page(piece.stream) : http1_page());

@@ -205,6 +205,8 @@ struct Scenario {
   bool idle = false;
   // Users come throughout the run and browse once. Their visits are small, and outlast the run.
   bool lingering = false;
+  // The first decoy's visits are WebSockets.
+  bool sockets = false;
   std::optional<Crowd> crowd;
   Capacity capacity;
   // Every relay has the taps hold ACKs, however few come.

@@ -4,6 +4,7 @@
 
 #include "cover/samples.hpp"
 #include "rehearsal/tls_server/persona.hpp"
+#include "sim/world/sockets.hpp"
 
 namespace refract::sim {
 namespace {
@@ -138,9 +139,10 @@ Station::Station(const Scenario& scenario) {
       visits.download /= 4;
       visits.keep_alive = std::chrono::ceil<std::chrono::microseconds>(scenario.busy);
     }
-    const Site& site =
-        sites.emplace_back(Site{Credentials::make(host, kWallStart), visits.protocol,
-                                visits.tickets, cover::SampleBuilder(visits).store()});
+    const bool has_sockets = scenario.sockets && i == 0;
+    const Site& site = sites.emplace_back(
+        Site{Credentials::make(host, kWallStart), visits.protocol, visits.tickets,
+             has_sockets ? sample_sockets(visits) : cover::SampleBuilder(visits).store()});
     const std::vector addresses{decoy_address(i, true), decoy_address(i, false)};
     fleet.decoys.push_back({host, addresses});
     bundle.decoys.push_back({.name = host,

@@ -251,7 +251,8 @@ Instant Visitor::patience_ends() const {
     return kNever;
   }
   const Instant expected = player().expects_peer_at();
-  return expected == kNever ? kNever : expected + State::kGrace;
+  // A socket's program gets no message, and so may say little. Hundreds of waits would add up.
+  return expected == kNever || player().visit().socket ? expected : expected + State::kGrace;
 }
 
 void Visitor::handle_timer(Instant now) {

@@ -195,7 +195,7 @@ RC_GTEST_PROP(Socket, APlainVisitSendsOnlyPongsOfTheScriptedSizes, (uint64_t bit
   RC_ASSERT(made.frames.front() == (Frame{10, "mmmm"}));
   RC_ASSERT(made.frames.back() == (Frame{8, "\x03\xe9"}));
   RC_ASSERT(std::ranges::count(made.frames, 8, &Frame::opcode) == 1);
-  RC_ASSERT(made.took >= draw(mixed(), seed).duration() / 2);
+  RC_ASSERT(std::chrono::abs(made.took - draw(mixed(), seed).duration()) < 3s);
 }
 
 TEST(Socket, APlainVisitSendsNoFrameToAServerThatRefusesOrCloses) {
