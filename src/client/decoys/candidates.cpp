@@ -23,6 +23,7 @@ Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
   constexpr uint64_t kLight = 50'000;
   constexpr uint64_t kLargeFile = 200'000;
   constexpr uint64_t kHeavy = 300'000;
+  constexpr uint64_t kHugeVisit = 2'000'000;
   constexpr uint64_t kSmallExchange = 12'000;
   constexpr uint64_t kBody = 1100;
   constexpr uint64_t kManyRequests = 6;
@@ -43,6 +44,9 @@ Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
   }
   if (down <= kLight) {
     return 5 * up > down ? Kind::kRequests : Kind::kSmallPages;
+  }
+  if (down > kHugeVisit && duration < 1min) {
+    return Kind::kLargeFiles;
   }
   if (!many) {
     return down > kLargeFile ? Kind::kDownloads : Kind::kSmallDownloads;

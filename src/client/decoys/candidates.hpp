@@ -34,8 +34,10 @@ enum class Kind : uint8_t {
   kRequests,
   // Little more than a handshake: the cheapest word with the relay.
   kSlight,
+  // Megabytes at once: a long download needs few of them.
+  kLargeFiles,
 };
-inline constexpr size_t kKinds = static_cast<size_t>(Kind::kSlight) + 1;
+inline constexpr size_t kKinds = static_cast<size_t>(Kind::kLargeFiles) + 1;
 
 Kind kind_of(const config::Listing& listing);
 

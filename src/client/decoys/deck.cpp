@@ -84,6 +84,7 @@ Deck::Draw Deck::measure(cover::Hand::Pick pick) {
   const Card card(pick.profile, pick.seed, {kUsualRoundTrip});
   const float bytes = card.timeline.wire_bytes();
   mean_wire_bytes_ += (bytes - mean_wire_bytes_) / static_cast<float>(++drawn_);
+  mean_life_ += (ratio(card.timeline.end(), 1s) - mean_life_) / static_cast<float>(drawn_);
   return {std::move(pick), bytes,
           (total(card.forecast.up, kEarly) - card.timeline.cookie_room() +
            total(card.forecast.down, kEarly)) /

@@ -60,6 +60,8 @@ class Deck {
   Card play(size_t stratum);
 
   [[nodiscard]] float mean_wire_bytes() const { return mean_wire_bytes_; }
+  // For how many seconds a connection stays open.
+  [[nodiscard]] float mean_life() const { return mean_life_; }
   // Of what `measure` gives for each card that is shown.
   template <typename Measure>
   [[nodiscard]] float mean(Measure measure) const {
@@ -100,6 +102,7 @@ class Deck {
   size_t played_ = 0;
   size_t drawn_ = 0;
   float mean_wire_bytes_ = 0;
+  float mean_life_ = 0;
 };
 
 }  // namespace refract::client

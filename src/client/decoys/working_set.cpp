@@ -29,9 +29,10 @@ constexpr float kHopelessRate = 0.25F;
 constexpr uint64_t kRecentFlows = 16;
 constexpr float kCleanRate = 0.95F;
 // The kinds with room downward for more than short answers.
-constexpr std::array kCarriers{
-    Kind::kCalls,     Kind::kFetches, Kind::kPosts,          Kind::kPages,      Kind::kLightPages,
-    Kind::kDownloads, Kind::kBursts,  Kind::kSmallDownloads, Kind::kSmallPages, Kind::kRequests};
+constexpr std::array kCarriers{Kind::kCalls,    Kind::kFetches,        Kind::kPosts,
+                               Kind::kPages,    Kind::kLightPages,     Kind::kDownloads,
+                               Kind::kBursts,   Kind::kSmallDownloads, Kind::kSmallPages,
+                               Kind::kRequests, Kind::kLargeFiles};
 
 bool works_as_listed(Decoy& member, const Candidate& candidate) {
   const std::vector<Endpoint>& withdrawn = candidate.withdrawn_endpoints;

@@ -158,7 +158,7 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
   // A decoy is judged by all its strata. Were it judged by the visit that is due, poor ones would
   // wait for ever, and a decoy that is seldom used would show only its best.
   auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
-    const float cost = price(decoy.deck().mean_wire_bytes());
+    const float cost = price(decoy.deck().mean_wire_bytes() + prices.holding(decoy));
     return before <= cost ? 0 : typically(decoy, saving) / cost - 1;
   });
   if (pick) {

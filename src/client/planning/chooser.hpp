@@ -15,9 +15,15 @@ struct Prices {
   // A flow costs the station as much as this many bytes more.
   float flow_bytes = 36e3;
 
+  // That is for one of up to 16 s, the mean life that a station has room for. A longer one costs so
+  // many bytes more, since the client's own flows are limited too.
+  [[nodiscard]] float holding(const Decoy& decoy) const {
+    constexpr float kUsualLife = 16;
+    return flow_bytes * std::max(decoy.deck().mean_life() / kUsualLife - 1, 0.0F);
+  }
   // Of a mean visit, in bytes.
   [[nodiscard]] float of(const Decoy& decoy) const {
-    return decoy.deck().mean_wire_bytes() + flow_bytes;
+    return decoy.deck().mean_wire_bytes() + flow_bytes + holding(decoy);
   }
 };
 

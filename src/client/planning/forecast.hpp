@@ -51,6 +51,10 @@ class Timeline {
 
   // Duration::max() for a step that does not exist.
   [[nodiscard]] Duration time_of(cover::Side side, size_t step) const;
+  // When the client closes.
+  [[nodiscard]] Duration end() const {
+    return slots_.client.empty() ? 0s : slots_.client.back().at;
+  }
   // The server's bytes up to the end of that step of its.
   [[nodiscard]] uint64_t end_of(size_t step) const { return slots_.server.at(step).end; }
   // Until the relay's records first leave a longer silence than `gap`.
