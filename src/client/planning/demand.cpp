@@ -410,7 +410,6 @@ void DemandModel::expect_bulk(Demand& demand, Instant now) const {
     spread(guessed.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
   } else {
     demand.link_down *= kDownloadExcess;
-    demand.downloaded = burst_.down;
     spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
   }
   demand.expected = outcomes_of(guessed);

@@ -60,8 +60,6 @@ struct Demand {
   float flow_surcharge = 0;
   // Demand that cannot wait, such as a video's, is served as if the thrift were no higher.
   float most_thrift = INFINITY;
-  // What a download has come to so far. As much again is likely to follow.
-  float downloaded = 0;
   // What the user's link can carry in a second.
   float link_up = 0;
   float link_down = 0;

@@ -1,6 +1,5 @@
 #include "client/planning/tunnel_planner.hpp"
 
-#include "client/planning/long_download.hpp"
 #include "wire/absence.hpp"
 #include "wire/invariant.hpp"
 
@@ -304,16 +303,6 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     }
   }
   goal::Carry carry{demand(turn.supply, now), turn.supply.room};
-  if (auto need = need_of_long_download(carry, turn.decoys)) {
-    if (auto pick = dispatcher_.choose(std::move(*need), now)) {
-      return pick;
-    }
-    // Its credit still needs room upward.
-    carry.demand.down = 0;
-    for (Forecast& outlook : carry.demand.expected) {
-      outlook.down = {};
-    }
-  }
   if (turn.can_wait && is_talking() && !parts_.shortage.is_hopeless()) {
     const goal::Room lack = lack_of_small_talk(turn.supply.room);
     if (auto pick = choose(lack, turn.decoys); pick || (lack.up <= 0 && lack.down <= 0)) {
