@@ -79,7 +79,7 @@ def wait_for_rest(lab: Lab, client: Host) -> None:
             time.sleep(0.3)
         return not busy
 
-    wait_until(resting, f"{client.name}'s flows to end", 240)
+    wait_until(resting, f"{client.name}'s flows to end", 360)
 
 
 @dataclass

@@ -19,6 +19,14 @@ constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes
 // For so long a flow of a tunnel that was given up may wait for room to say so.
 constexpr Duration kLongestFarewell = 1500ms;
 
+// Beside such a decoy, a dear stretch of an upload was spent on others: on trying them, or on a
+// long visit that still plays.
+bool takes_uploads(const std::shared_ptr<Decoy>& decoy) {
+  constexpr float kCheap = 4;
+  const float price = price_upward({decoy}, {.flow_bytes = 0});
+  return decoy->works() && price > 0 && price < kCheap;
+}
+
 // One visit to it has room for dozens of streams' first bytes.
 bool takes_requests(const std::shared_ptr<Decoy>& decoy) {
   constexpr float kRoom = 4000;
@@ -261,7 +269,8 @@ void Client::plan(Instant now) {
     host_.saves_data();
   }
   for (const auto& each : sessions_.all()) {
-    if (const auto price = each->upload_meter.review(*each->tunnel, spent_, now)) {
+    if (const auto price = each->upload_meter.review(*each->tunnel, spent_, now);
+        price && std::ranges::none_of(decoys_.decoys(), takes_uploads)) {
       host_.upload_is_costly(*price);
     }
   }

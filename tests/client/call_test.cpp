@@ -1,5 +1,6 @@
 #include "client/echo_client.hpp"
 #include "client/proxy/socks_datagram.hpp"
+#include "cover/staged_sockets.hpp"
 #include "known_bug.hpp"
 
 namespace refract::client {
@@ -78,6 +79,36 @@ TEST_F(CallTest, ACallIsOnTimeAndItsSpendingEndsWithIt) {
   EXPECT_GE(in_time(up_), 0.95 * 1500);
   EXPECT_GE(in_time(down_), 0.95 * 1500);
   EXPECT_LE(run(30s), idle + 1);
+}
+
+// For half a minute each side sends 200 bytes 50 times a second, as in a game.
+Site busy_sockets() {
+  using namespace cover;
+  StagedCapture capture;
+  for (int visit = 0; visit < 4; ++visit) {
+    stage_upgrade(capture);
+    for (int tick = 0; tick < 1500; ++tick) {
+      capture.send(Side::kClient, socket_frame(Side::kClient, 2, 200)).wait(7ms);
+      capture.send(Side::kServer, socket_frame(Side::kServer, 2, 200)).wait(13ms);
+    }
+    capture.close();
+  }
+  return {capture.learn().profile};
+}
+
+struct WithBusySockets : CallTest {
+  WithBusySockets()
+      : CallTest({}, {sites()[kFiles], sites()[kCalls], sites()[kPushes], busy_sockets()}) {}
+};
+
+TEST_F(WithBusySockets, ACallRidesOnFewOfThem) {
+  talk(10s);
+  const uint64_t before = world_.up.bytes + world_.down.bytes;
+  const size_t flows = talk(1min);
+  EXPECT_LT(flows, 12);
+  EXPECT_LT(60 * (world_.up.bytes + world_.down.bytes - before), 400'000'000);
+  EXPECT_GE(in_time(up_), 0.99 * 3000);
+  EXPECT_GE(in_time(down_), 0.99 * 3000);
 }
 
 struct DownloadsOnly : CallTest {

@@ -45,6 +45,19 @@ TEST(Price, IsNotToldOfACheapUploadNorOfManyRequests) {
   EXPECT_THAT(browsing.upload_prices, testing::IsEmpty());
 }
 
+TEST(Price, IsNotToldOfACheapUploadBesideAnEarlierVisitThatStillPlays) {
+  World world({site({.host = "files.example", .download = 40'000'000, .calls = 1, .recordings = 4}),
+               site({.host = "photos.example", .upload = 400'000, .download = 300})});
+  world.up.bits_per_second = 2e6;
+  const auto connection = model::proxied(world)("blocked.example");
+  for (const auto& [up, down] : {std::pair(100, 1'000'000), {3'000'000, 100}}) {
+    bool is_done = false;
+    connection->ask(up, down, [&] { is_done = true; });
+    ASSERT_TRUE(world.run(10min, [&] { return is_done; }));
+  }
+  EXPECT_THAT(world.upload_prices, testing::IsEmpty());
+}
+
 TEST(Price, LeavesOutWhatWasSpentWhileTheRelayWasSilent) {
   World calm({without_uploads()});
   const double price = exchange(calm, 1'000'000, 100);

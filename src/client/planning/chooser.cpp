@@ -229,6 +229,19 @@ float waiting(const Series& room, float rate, float backlog, float until) {
   return sum;
 }
 
+// What the start of a decoy's visit costs a call, which is likely to go on for a minute. A socket
+// that brings the forecast's room several times over in that minute spares as many visits.
+float price_for_call(const Decoy& decoy, const Prices& prices) {
+  return prices.of(decoy) / decoy.deck().mean([](const Card& card) {
+    const auto times = [&](cover::Side side, const Series& room) {
+      return card.timeline.room(side, 1min) / (total(room) + 1);
+    };
+    return std::max(std::floor(std::min(times(cover::Side::kClient, card.forecast.up),
+                                        times(cover::Side::kServer, card.forecast.down))),
+                    1.0F);
+  });
+}
+
 // How much room a decoy's visits spread over time, both ways, for their bytes. Room in bulk counts
 // little: its records are filled all at once, and then crowd the user's link.
 float evenness(const Decoy& decoy, const Prices& prices) {
@@ -246,7 +259,7 @@ float evenness(const Decoy& decoy, const Prices& prices) {
   const float room = decoy.deck().mean([&](const Card& card) {
     return std::sqrt(spread(card.forecast.up) * spread(card.forecast.down));
   });
-  return room / prices.of(decoy);
+  return room / price_for_call(decoy, prices);
 }
 
 std::optional<Pick> meet(const goal::Carry& carry, const Decoys& decoys, Prices prices) {
@@ -278,7 +291,8 @@ std::optional<Pick> meet(const goal::Call& call, const Decoys& decoys, const Pri
     with.add(card.forecast);
     return both_ways(with);
   });
-  return saving > kCallThrift * prices.of(*pick->decoy) / kMegabyte ? pick : std::nullopt;
+  return saving > kCallThrift * price_for_call(*pick->decoy, prices) / kMegabyte ? pick
+                                                                                 : std::nullopt;
 }
 
 // These flows are few, and are paid for by the hour, so only their bytes count.

@@ -151,10 +151,10 @@ Duration Timeline::time_of(Side side, size_t step) const {
   return step < slots_[side].size() ? slots_[side][step].at : Duration::max();
 }
 
-float Timeline::room(Side sender) const {
+float Timeline::room(Side sender, Duration until) const {
   float sum = 0;
   for (const Slot& slot : slots_[sender]) {
-    sum += slot.room;
+    sum += slot.at <= until ? slot.room : 0;
   }
   return sum;
 }

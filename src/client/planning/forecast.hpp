@@ -59,8 +59,8 @@ class Timeline {
   [[nodiscard]] uint64_t end_of(size_t step) const { return slots_.server.at(step).end; }
   // Until the relay's records first leave a longer silence than `gap`.
   [[nodiscard]] Duration steady_until(size_t position, Duration gap) const;
-  // In all of that side's records.
-  [[nodiscard]] float room(cover::Side sender) const;
+  // In that side's records until then.
+  [[nodiscard]] float room(cover::Side sender, Duration until = Duration::max()) const;
   // The part of the client's that lies in its first cookie. A tunnel's first flow cannot use that.
   [[nodiscard]] float cookie_room() const { return cookie_room_; }
   // About what the whole connection puts on the wire.
