@@ -199,9 +199,10 @@ PARTS = {
     "overload": _with_aftermath(schedule.overloads, 80, replace(_GATED, relays=1), _EVERYTHING),
     "queues": Part(_overlapping, 100, replace(_LAB, relays=4, queue_ms=10)),
     "bundles": Part(_overlapping, 100, replace(_LAB, relays=4, bundle=4, untapped=1)),
-    # With no site of brief visits, sockets and streams are under way at every crash.
-    "lasting": Part(_lasting, 100, Options(taps=4, relays=3, routes="split", lasting=True,
-                                           decoys=("desktop", "chat", "radio", "drop"))),
+    # Only the readers' site has brief visits, so sockets and streams meet every crash.
+    "lasting": Part(_lasting, 100, Options(
+        taps=4, relays=3, routes="split", lasting=True,
+        decoys=("desktop", "chat", "radio", "drop", "postgres"))),
 }
 _SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
             "stalls", "pages_before_dip", "pages_after_dip",

@@ -69,9 +69,7 @@ def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
     users = routes.with_every_gate(lab.plan)
     first = aftermath.first_state(lab) if recovers else {}
     with record.watching(lab), trace.recording(lab) if traced else nullcontext():
-        # The surveyed sites have no ordinary visitors.
-        if not lab.plan.options.surveyed:
-            traffic.start_ordinary(lab, len(lab.plan.clients) / 2, seed)
+        traffic.start_ordinary(lab, len(lab.plan.clients) / 2, seed)
         with record.streaming(lab, seed, streams, LATEST_RESET_SECONDS * kills_a_proxy, varied,
                               load):
             time.sleep(_WARM_UP_SECONDS)

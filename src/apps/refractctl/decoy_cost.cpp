@@ -74,7 +74,7 @@ std::vector<Row> rows_of(const model::Costs& costs) {
        "chats: a site whose visits are under 50 KB, and make a small request every few seconds"},
       {"An idle messenger",
        idling,
-       {3, 20},
+       {5, 20},
        fmt::format("an hour, with pushes up to {:.1f} s late", idling.seconds),
        "idling: a site whose light pages keep an event stream open, or poll every second or two"},
       {"Sending 1 MB",
