@@ -154,13 +154,19 @@ class Crowd:
 
     def order(self, verb: str, times: Iterable[tuple[int, float]]) -> None:
         """For each user and time. A user's page has the user's number."""
+        self._write((number, f"{verb} {number}", at) for number, at in times)
+
+    def order_page(self, number: int, page: int, at: float) -> None:
+        self._write([(number, f"page {page}", at)])
+
+    def _write(self, orders: Iterable[tuple[int, str, float]]) -> None:
         lines: dict[str, list[str]] = {job: [] for job in self._jobs}
-        for number, at in times:
+        for number, order, at in orders:
             lines[self._jobs[number // 4 % len(self._jobs)]].append(
-                f"{at:.6f} {user(number).addresses[0]} {verb} {number}\n")
-        for job, orders in lines.items():
+                f"{at:.6f} {user(number).addresses[0]} {order}\n")
+        for job, text in lines.items():
             with (self._lab.dir / job).open("a") as file:
-                file.writelines(orders)
+                file.writelines(text)
 
     def loads(self, kind: str, since: float = 0) -> list[Load]:
         """Those that have ended."""

@@ -156,6 +156,7 @@ class Link:
     hold_ms: float = 0
     queue_ms: float = 0
     sawtooth: bool = False
+    priority: bool = True
 
 
 @dataclass(frozen=True)

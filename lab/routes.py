@@ -21,6 +21,7 @@ class Conditions:
     decoy_delay_ms: dict[str, float] = field(default_factory=dict)  # replaces the drawn distance
     rough: bool = False  # between taps and decoys 0.3% are lost, and 1% are overtaken
     backplane_mbit_s: float = 0  # for each pair of nodes, each way; 0 is no limit
+    backplane_priority: bool = True  # at that limit, urgent messages go first
     backplane_loss: float = 0  # the share of datagrams, each way
     offline: list[str] = field(default_factory=list)  # clients whose own link carries nothing
     slow: list[str] = field(default_factory=list)  # hosts whose backplane takes 125 ms each way

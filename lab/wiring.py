@@ -163,7 +163,8 @@ def backplane(plan: Plan, conditions: Conditions) -> dict[str, Any]:
             pair = {host.name, peer.name}
             if not pair & away and pair != {*conditions.parted}:
                 link = replace(plan.backplane(host, peer), loss=conditions.backplane_loss,
-                               mbit_s=conditions.backplane_mbit_s)
+                               mbit_s=conditions.backplane_mbit_s,
+                               priority=conditions.backplane_priority)
                 link = replace(link, delay_ms=_SLOW_MS) if pair & {*conditions.slow} else link
                 wiring.add(host.name, peer.name, [link], destination=peer.backplane)
     return wiring.config()

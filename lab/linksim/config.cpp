@@ -32,7 +32,8 @@ LinkSpec parse_link(const nlohmann::json& json, uint64_t seed) {
           .hold = milliseconds(json, "hold_ms"),
           .bits_per_second = json.value("mbit_s", 0.0) * 1e6,
           .buffer = milliseconds(json, "buffer_ms"),
-          .others = {milliseconds(json, "queue_ms"), seed, json.value("sawtooth", false)}};
+          .others = {milliseconds(json, "queue_ms"), seed, json.value("sawtooth", false)},
+          .has_priority = json.value("priority", true)};
 }
 
 }  // namespace

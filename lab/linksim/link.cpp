@@ -7,7 +7,7 @@ namespace refract::linksim {
 double Link::uniform() { return std::uniform_real_distribution<double>()(random_); }
 
 std::optional<Instant> Link::carry(Instant sent, size_t bytes, bool is_urgent) {
-  const bool skips = is_urgent && spec_.bits_per_second > 0;
+  const bool skips = is_urgent && spec_.has_priority && spec_.bits_per_second > 0;
   if (spec_.bits_per_second > 0) {
     if (!skips && line_free_ - sent > spec_.buffer) {
       ++overflowed_;

@@ -18,6 +18,7 @@ struct LinkSpec {
   double bits_per_second = 0;  // 0 for no limit
   Duration buffer{};           // a frame that would wait longer than this for the line is dropped
   CrossTraffic others;
+  bool has_priority = true;
 };
 
 // One direction of one link: a tail-drop queue, a line with a rate, then a delay that keeps order.
