@@ -282,6 +282,7 @@ std::string name_of(Kind kind) {
                                                   {Kind::kPingRequest, "PingRequest"},
                                                   {Kind::kReactions, "Reactions"},
                                                   {Kind::kQueues, "Queues"},
+                                                  {Kind::kRoom, "Room"},
                                                   {Kind::kCollect, "Collect"},
                                                   {Kind::kCollected, "Collected"},
                                                   {Kind::kMeasure, "Measure"},

@@ -181,6 +181,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   std::optional<Counted> live_;
   std::optional<Counted> on_decoy_;
   Counted spare_;
+  Counted inherited_;
   Notices notices_;
   Instant won_at_;
   std::vector<HeldPacket> held_;

@@ -98,6 +98,12 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
         context_.queues.handle_report(*message, std::min(tap.to_local(message->header.time), now));
     return;
   }
+  if (message->header.kind == backplane::Kind::kRoom) {
+    if (context_.admission.rations_for_itself()) {
+      context_.seats.note_room_elsewhere(now);
+    }
+    return;
+  }
   // A wait that urgent messages are spared is the backplane's, and another shard would fare no
   // better.
   constexpr Duration kNoQueue = 2ms;

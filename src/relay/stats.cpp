@@ -49,6 +49,7 @@ Stats& Stats::operator+=(const Stats& other) {
   claim_time += other.claim_time;
   lateness += other.lateness;
   cover_bytes += other.cover_bytes;
+  sent_away += other.sent_away;
   decoy_reactions += other.decoy_reactions;
   queue_readings += other.queue_readings;
   useful_bytes += other.useful_bytes;

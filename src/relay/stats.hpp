@@ -122,6 +122,7 @@ struct Stats {
   Histogram claim_time;
   // How long after its deadline the earliest timer ran.
   Histogram lateness;
+  uint64_t sent_away = 0;
   uint64_t decoy_reactions = 0;
   uint64_t queue_readings = 0;
   // The bytes of all records in both directions, and the users' bytes in them.

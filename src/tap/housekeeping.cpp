@@ -38,6 +38,7 @@ void Housekeeping::handle_timer(Instant now) {
     take_census(now);
     sample_budget_.renew(now);
     choose_spare(now);
+    tell_of_room(now);
     inquiries_.send(roll_call_.alone_at(), now);
   }
   if (is_tick || sweeps) {
@@ -81,6 +82,15 @@ void Housekeeping::take_census(Instant now) {
     counts_.watched = watched;
     counts_.owned = owned;
     counts_.lingering = released + closed;
+  }
+}
+
+void Housekeeping::tell_of_room(Instant now) {
+  if (now >= room_told_ + backplane::kRoomInterval) {
+    room_told_ = now;
+    for (Peer* shard : shards_to_relieve(shared_, now.time_since_epoch().count(), now)) {
+      courier_.send(*shard, backplane::Kind::kRoom, now, {});
+    }
   }
 }
 

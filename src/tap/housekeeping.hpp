@@ -41,6 +41,7 @@ class Housekeeping {
   void note(Entry& entry, Instant now);
   void take_census(Instant now);
   void choose_spare(Instant now);
+  void tell_of_room(Instant now);
 
   Tables tables_;
   Shared& shared_;
@@ -53,6 +54,7 @@ class Housekeeping {
 
   HousekeepingCounts counts_;
   Instant next_tick_;
+  Instant room_told_ = Instant::min();
   // By place in Shared::peers: the boot of each live shard.
   std::map<uint32_t, uint64_t> live_boots_;
   // In buckets.

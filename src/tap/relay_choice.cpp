@@ -131,6 +131,22 @@ Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
                         [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); });
 }
 
+std::vector<Peer*> shards_to_relieve(Shared& shared, uint64_t draw, Instant now) {
+  std::vector<Peer*> crowded;
+  for (const uint16_t place : shared.relays.view()) {
+    if (Peer& shard = shared.peer(place);
+        shard.is_live(now) && Load::unpack(shard.load).step == Load::kCrowded) {
+      crowded.push_back(&shard);
+    }
+  }
+  // Newcomers' load shows late, so that shard must be well short of crowded.
+  const Peer* other = crowded.empty() ? nullptr : choose_relay(shared, draw, now);
+  if (other == nullptr || Load::unpack(other->load).step >= Load::kCrowded - 1) {
+    crowded.clear();
+  }
+  return crowded;
+}
+
 Peer* choose_greeter(Shared& shared, uint64_t draw, Instant now) {
   Peer* with_room = choose_relay(shared, draw, now);
   return with_room != nullptr

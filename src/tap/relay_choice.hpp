@@ -12,6 +12,9 @@ namespace refract::tap {
 // and batches cost by the pair of tap and shard, so each tap should talk to few.
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now);
 
+// The crowded shards, if a new tunnel would go to one that has room.
+std::vector<Peer*> shards_to_relieve(Shared& shared, uint64_t draw, Instant now);
+
 // For a flow whose tunnel's shard is gone: as for a new tunnel, or else one that is full. Its
 // greeting needs no place.
 Peer* choose_greeter(Shared& shared, uint64_t draw, Instant now);

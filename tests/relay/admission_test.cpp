@@ -144,6 +144,20 @@ TEST_F(AdmissionTest, AFullBackplaneIsPressureButNoLoadOfTheShard) {
   EXPECT_TRUE(admission.is_accepting(*settings));
 }
 
+TEST_F(AdmissionTest, AShardThatRationsForItsOwnLatenessIsCrowdedThoughItSeemsIdle) {
+  const auto step = [&] {
+    admission.review(*settings, Instant(100s));
+    return backplane::Load::unpack(admission.rank(*settings)).step;
+  };
+  stats.rationing = 1;
+  admission.set_queue(30ms);
+  EXPECT_EQ(step(), 0) << "other shards have the same backplane";
+  admission.add_lag(2ms, 10s);
+  EXPECT_EQ(step(), backplane::Load::kCrowded);
+  stats.rationing = 0;
+  EXPECT_EQ(step(), 0);
+}
+
 TEST_F(AdmissionTest, StreamsThatFillTheirBuffersLeaveRoomForOtherUsers) {
   while (admission.has_room_for_stream(*settings, 100)) {
     ++stats.streams;

@@ -15,6 +15,21 @@ TEST_F(HandoffTest, ASuccessorKeepsClaimingThroughItsGatesOutage) {
   EXPECT_FALSE(rig.take<Claim>().empty());
 }
 
+TEST_F(HandoffTest, ADeadRelaysFlowsTakeNoRoomFromUsers) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_flows = 4;
+  rig.reload(fleet);
+  for (uint32_t number = 1; number <= 4; ++number) {
+    rig.send(Conversation::kGate,
+             backplane::Orphan{{.flow = Conversation(rig, number).flow, .epoch = 1}});
+  }
+  rig.wait(backplane::kPingInterval);
+  ASSERT_EQ(rig.stats().flows, 4);
+  EXPECT_LT(rig.stats().pressure, 0.1);
+  talk.hello();
+  EXPECT_EQ(rig.stats().flows, 5);
+}
+
 TEST_F(HandoffTest, ASuccessorsClaimDoesNotKeepAWipedGateWaiting) {
   rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
   rig.wipe(Conversation::kGate);

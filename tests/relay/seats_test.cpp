@@ -99,6 +99,23 @@ TEST_F(SeatsTest, TenTimesTooManyUsersFillTheShardAndTakeEqualTurns) {
   EXPECT_LE(most->turns, least->turns + 1);
 }
 
+TEST_F(SeatsTest, OnlyThoseWithoutATurnLeaveAndOnlyFromALongLineForRoomElsewhere) {
+  const auto leavers = [&] {
+    return std::ranges::count_if(
+        users, [&](const User& user) { return seats.is_better_off_elsewhere(user, now); });
+  };
+  add_users(50);
+  run(1min, 50);
+  seats.note_room_elsewhere(now);
+  ASSERT_GT(seats.in_line(), 0);
+  EXPECT_EQ(leavers(), 0);
+  add_users(450);
+  run(10s, 50);
+  EXPECT_EQ(leavers(), 0) << "that room may be gone";
+  seats.note_room_elsewhere(now);
+  EXPECT_EQ(leavers(), 500 - seats.large());
+}
+
 TEST_F(SeatsTest, TheWaitThatIsToldIsAboutRight) {
   add_users(500);
   run(90s, 50);

@@ -139,6 +139,21 @@ TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
   EXPECT_EQ(as_text(old.received), "old");
 }
 
+TEST_F(SessionTest, NorDoesOneWithALongLineWhileAnotherHasRoom) {
+  connect();
+  for (int i = 0; i < 200; ++i) {
+    std::ignore = context.seats.review(2, now += 15ms);
+  }
+  context.seats.ask(*session, now);
+  ASSERT_EQ(context.seats.in_line(), 1);
+  context.seats.note_room_elsewhere(now);
+  const tunnel::StreamId late = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->ending(late), Ending::kTunnelLost);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(egress.peers.size(), 1);
+}
+
 TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
   session = std::make_shared<Session>(context, 2, secret, now, Place::kNone);
   context.sessions.add(session);

@@ -69,7 +69,7 @@ INSTANTIATE_TEST_SUITE_P(Overload, TenTimesTheLoad,
 TEST(Overload, NothingLeaksAndNoByteIsWrongWhenTapsHoldAcksOnAFullBackplane) {
   for (const bool has_priority : {true, false}) {
     Report report = simulate({.relays = 1,
-                              .users = 16,
+                              .users = 32,
                               .busy = 8s,
                               .quiet = 0s,
                               .crowd = Crowd{.gathers = 3s, .chats = true},

@@ -63,6 +63,20 @@ class RouteGroups : public testing::Test {
   std::map<uint16_t, int> tunnels_;
 };
 
+TEST_F(RouteGroups, ACrowdedShardHearsOfRoomOnlyWhileAnotherHasSome) {
+  const auto set_step = [&](uint16_t relay, uint32_t step) {
+    change(relay, [&](Peer& shard) { shard.load = Load{step}.pack(); });
+  };
+  const auto relieved = [&] { return shards_to_relieve(*taps_[0], random_.u64(), kNow).size(); };
+  EXPECT_EQ(relieved(), 0);
+  for (uint16_t id = 1; id < kRelays; ++id) {
+    set_step(id, Load::kCrowded);
+  }
+  EXPECT_EQ(relieved(), kRelays - 1);
+  set_step(kRelays, Load::kCrowded - 1);
+  EXPECT_EQ(relieved(), 0);
+}
+
 TEST_F(RouteGroups, EachKeepsToRelaysOfItsOwn) {
   for (int count = 0; count < 20'000; ++count) {
     const size_t tap = random_.below(taps_.size());

@@ -220,6 +220,8 @@ void report(const relay::Stats& stats, Metrics& metrics) {
                     relay::Histogram::kBounds, stats.claim_time.counts, stats.claim_time.sum);
   metrics.histogram("refract_relay_lateness_seconds", "How long after its time a timer ran",
                     relay::Histogram::kBounds, stats.lateness.counts, stats.lateness.sum);
+  metrics.counter("refract_relay_sent_away_total",
+                  "New streams that a long line sent to a shard with room", stats.sent_away);
   metrics.counter("refract_relay_decoy_reactions_total", "Reactions of decoys that taps have timed",
                   stats.decoy_reactions);
   metrics.counter("refract_relay_queue_readings_total",

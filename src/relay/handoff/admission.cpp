@@ -29,6 +29,9 @@ constexpr Duration kTolerableQueue = 20ms;
 constexpr Duration kHopelessQueue = 40ms;
 // While a shard rations, a new user gets only a small seat, and large ones make room for it.
 constexpr double kPressureForSmallSeats = 1.5;
+// A shard that rations keeps its pressure above this, if it is its own resources that are short.
+constexpr double kStrained = 0.4;
+constexpr Duration kStrainMemory = 5s;
 // A stall loses every race while it lasts, however long that is. So it counts as this much lag.
 constexpr Duration kMaxLagSample = 10ms;
 // Anyone can claim to have had a tunnel, so those who do get little of what is kept for light
@@ -66,6 +69,8 @@ void Admission::add_lag(Duration lag, Duration lasting) {
 
 void Admission::review(const Settings& settings, Instant now) {
   reviewed_at_ = now;
+  races_.review(stats_.cover_bytes, is_full_of_chats_, now);
+  strained_at_ = worst(settings).first > kStrained ? now : strained_at_;
   const uint64_t misses =
       stats_[Outcome::kUnknownKey] + stats_[Outcome::kUnknownProfile] + unknown_decoys_;
   settings.misses().add(misses - std::exchange(misses_added_, misses), now);
@@ -101,11 +106,15 @@ std::pair<double, Outcome> Admission::worst(const Settings& settings, Held held)
 }
 
 double Admission::pressure(const Settings& settings) const {
-  return std::max(worst(settings).first, queue_ / (1.0 * kTolerableQueue));
+  return std::max({worst(settings).first, queue_ / (1.0 * kTolerableQueue), races_.pressure()});
 }
 
 bool Admission::lacks_room(const Settings& settings) const {
   return std::max(flows(settings), memory(settings)) > kShort || queue_ > kTolerableQueue;
+}
+
+bool Admission::rations_for_itself() const {
+  return stats_.rationing > 0 && reviewed_at_ < strained_at_ + kStrainMemory;
 }
 
 uint32_t Admission::rank(const Settings& settings) const {
@@ -118,7 +127,7 @@ uint32_t Admission::rank(const Settings& settings) const {
   const uint32_t misses =
       settings.misses().digits(reviewed_at_) + moved + handicap_of(stats_.outage);
   // A full backplane does not count. It is most likely full for the other shards too.
-  const double share = stats_.outage == Outage::kUplink ? 1 : load(settings);
+  const double share = stats_.outage == Outage::kUplink || rations_for_itself() ? 1 : load(settings);
   const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);
   return Load{step, static_cast<uint32_t>(tunnels), misses}.pack();
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "crypto/random.hpp"
+#include "relay/handoff/lost_races.hpp"
 #include "relay/rate_limit.hpp"
 #include "relay/settings.hpp"
 #include "relay/stats.hpp"
@@ -43,17 +44,20 @@ class Admission {
   void set_full_of_chats(bool is_full) { is_full_of_chats_ = is_full; }
   // For `lasting`, work waited `lag` before the shard came to it.
   void add_lag(Duration lag, Duration lasting);
+  LostRaces& races() { return races_; }
 
   // Call it many times a second.
   void review(const Settings& settings, Instant now);
 
   // From 0 to 1: the scarcest of time, flows, tunnels, memory and descriptors.
   [[nodiscard]] double load(const Settings& settings) const;
-  // The worst of lag, flows, memory and the backplane's queue. It is 0 while there is ample room,
-  // and 1 where users begin to suffer.
+  // The worst of lag, flows, memory, lost races and the backplane's queue. It is 0 while there is
+  // ample room, and 1 where users begin to suffer.
   [[nodiscard]] double pressure(const Settings& settings) const;
   // Whether the pressure would be over 1 with no lag.
   [[nodiscard]] bool lacks_room(const Settings& settings) const;
+  // What is short is its own, so another shard may have room.
+  [[nodiscard]] bool rations_for_itself() const;
   // Taps give a new tunnel to a shard of low rank.
   [[nodiscard]] uint32_t rank(const Settings& settings) const;
 
@@ -109,6 +113,9 @@ class Admission {
   size_t& flows_to(const Settings& settings, const Endpoint& decoy);
   // The gauge of flows that are spare ones.
   size_t& spare_flows() { return spare_flows_; }
+  // The gauge of dead relays' flows. They soon end, and no seat makes them fewer, so `max_flows`
+  // leaves them out.
+  size_t& inherited_flows() { return inherited_flows_; }
   // The gauge of handshakes that are followed for longer than kOfferTimeout.
   size_t& slow_handshakes() { return slow_handshakes_; }
   // The gauge of tunnels that are admitted, and exist only once their first claim has won.
@@ -132,7 +139,7 @@ class Admission {
   [[nodiscard]] std::optional<Outcome> check_strain(const Settings& settings) const;
   [[nodiscard]] size_t most_entries(const Settings& settings) const;
   [[nodiscard]] bool has_entry_for_dead_relay(const Settings& settings) const;
-  [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_; }
+  [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_ - inherited_flows_; }
   [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
@@ -142,6 +149,7 @@ class Admission {
 
   const Stats& stats_;
   size_t spare_flows_ = 0;
+  size_t inherited_flows_ = 0;
   size_t slow_handshakes_ = 0;
   size_t promised_tunnels_ = 0;
   size_t surplus_tunnels_ = 0;
@@ -149,6 +157,7 @@ class Admission {
   size_t absent_tunnels_ = 0;
   size_t firm_streams_ = 0;
   Instant reviewed_at_;
+  Instant strained_at_ = Instant::min();
   // Counts of flows since the shard started.
   uint64_t unknown_decoys_ = 0;
   uint64_t misses_added_ = 0;
@@ -158,6 +167,7 @@ class Admission {
   // The mean over the last half second or so.
   Duration lag_{};
   Duration queue_{};
+  LostRaces races_;
   absl::node_hash_map<std::string, size_t> decoy_flows_;
   // Sources share buckets by a secret hash, so the table is bounded and holds no address.
   crypto::Key key_;

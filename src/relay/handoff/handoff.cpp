@@ -10,6 +10,8 @@ namespace {
 
 // Room for two tickets and HTTP/2's SETTINGS.
 constexpr uint16_t kSilencedBytes = 1024;
+// A tool may send a hello's first bytes well ahead. No whole one is this short.
+constexpr size_t kLeastHello = 76;
 
 // The tricks of tools that confuse a censor. The decoy may not get the bytes that we get.
 bool has_odd_segments(const tcp::Trace& trace) {
@@ -184,9 +186,10 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (!found_) {
     found_ = finder_.search(follower_->client_bytes(), follower_->decoy_bytes());
     if (!found_) {
-      const bool saw_flight = !follower_->decoy_bytes().empty();
-      const Outcome why = saw_flight ? Outcome::kNoOffer : Outcome::kWatchLate;
-      return finder_.exhausted() ? Decision(why) : wait();
+      if (!finder_.exhausted()) {
+        return wait();
+      }
+      return follower_->decoy_bytes().empty() ? end_race(Outcome::kWatchLate) : Outcome::kNoOffer;
     }
     if (const auto refusal = measure(*context_.port.find(route_.gate))) {
       return *refusal;
@@ -196,11 +199,11 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     }
   }
   if (decoy_has_answered()) {
-    return follower_->is_orderly() ? Outcome::kDecoyAnswered : Outcome::kOddSegments;
+    return follower_->is_orderly() ? end_race(Outcome::kDecoyAnswered) : Outcome::kOddSegments;
   }
   // Rule 1. A reply that is still on its way may yet show that its tap was in time.
   if (watched_at_ >= std::min(finished_at(), first_watched_at_ + backplane::kWatchSpread)) {
-    return Outcome::kWatchLate;
+    return end_race(Outcome::kWatchLate);
   }
   if (!notices.settled(now) || copies_.count() < passed_ || !follower_->can_take_over()) {
     return wait();
@@ -222,6 +225,12 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   }
   choose_reception();
   return make_claim(notices.flow());
+}
+
+Outcome Handoff::end_race(Outcome outcome) {
+  const Duration watch = std::max(watched_at_ - arrival(follower_->trace(), kLeastHello), 0ns);
+  context_.admission.races().add(outcome != Outcome::kWon, watch, watched_at_);
+  return outcome;
 }
 
 Handoff::Decision Handoff::wait() const {
@@ -307,8 +316,6 @@ std::optional<Outcome> Handoff::admit(Instant now) {
 // That would have been one round trip after the hello.
 Instant Handoff::finished_at() const {
   constexpr Duration kLeastRoundTrip = 20ms;
-  // A tool may send a hello's first bytes well ahead. No whole one is this short.
-  constexpr size_t kLeastHello = 76;
   const Instant hello = arrival(follower_->trace(), kLeastHello);
   return std::min(arrival(follower_->trace(), found_->finished_at + 1),
                   hello + std::max(hello - syn_.time, kLeastRoundTrip));
@@ -349,6 +356,7 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) {
 Instant Handoff::offered_at() const { return arrival(follower_->trace(), found_->record_end); }
 
 Takeover Handoff::take() && {
+  end_race(Outcome::kWon);
   if (use_) {
     ++use_->won;
   }

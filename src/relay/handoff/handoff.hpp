@@ -67,6 +67,7 @@ class Handoff {
   void follow(const backplane::Passed& syn_ack, const Tap& gate);
   std::optional<Outcome> measure(const Tap& gate);
   std::optional<Outcome> admit(Instant now);
+  Outcome end_race(Outcome outcome);
   void choose_reception();
   [[nodiscard]] Decision wait() const;
   [[nodiscard]] bool is_under_way() const;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "wire/backplane/durations.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -54,6 +56,8 @@ constexpr uint64_t kFirstObjects = 100'000;
 // Nearly every page fits into one turn.
 constexpr Duration kLongestTurn = 15s;
 constexpr Duration kPollInterval = 100ms;
+// A user who leaves needs a new tunnel, and sites see another address.
+constexpr Duration kWorthLeaving = 5s;
 
 uint64_t carried(const Seats::Holder::Use& use) { return use.sent + use.received; }
 
@@ -217,6 +221,13 @@ tunnel::Seat Seats::seat_of(const Holder& holder) const {
   }
   const int64_t turns = holder.number_ - line_.front()->number_ + 1;
   return {Size::kInLine, std::chrono::round<Duration>(mean_turn_ * turns / spell_.count)};
+}
+
+void Seats::note_room_elsewhere(Instant now) { room_until_ = now + 3 * backplane::kRoomInterval; }
+
+bool Seats::is_better_off_elsewhere(const Holder& holder, Instant now) const {
+  return now < room_until_ && holder.seat_size() >= Size::kSmall &&
+         mean_turn_ * line_.size() / spell_.count >= kWorthLeaving;
 }
 
 }  // namespace refract::relay

@@ -74,6 +74,11 @@ class Seats {
   // Puts a small seat in line.
   void ask(Holder& holder, Instant now);
   [[nodiscard]] tunnel::Seat seat_of(const Holder& holder) const;
+  // A tap has a shard with room, and this one's line is of its own making.
+  void note_room_elsewhere(Instant now);
+  // Whether its next stream would be served much sooner there. Only a user who is about to add load
+  // is moved, so the moves end as the line does.
+  [[nodiscard]] bool is_better_off_elsewhere(const Holder& holder, Instant now) const;
 
   [[nodiscard]] bool rations() const { return mode_ == Mode::kRationing; }
   // Large seats can give way no further, and the pressure has outlasted their turns.
@@ -118,6 +123,7 @@ class Seats {
   double turns_due_ = 1;
   Instant reviewed_;
   Instant next_poll_;
+  Instant room_until_ = Instant::min();
   // When the pressure was last over 1, and for how long it has been without a break.
   Instant overloaded_;
   Duration overloaded_for_{};

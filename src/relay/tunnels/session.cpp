@@ -253,8 +253,10 @@ void Session::handle_timer(Instant now) {
 
 void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (event.kind == tunnel::Event::Kind::kOpened) {
+    const bool moves = context_.seats.is_better_off_elsewhere(*this, now);
+    context_.stats.sent_away += moves ? 1 : 0;
     // An idle client has not heard that we are draining, and we may have been called idle already.
-    if (is_surplus() || context_.settings->self().draining) {
+    if (moves || is_surplus() || context_.settings->self().draining) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }

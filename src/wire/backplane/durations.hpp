@@ -126,4 +126,7 @@ static_assert(kOldestUnrenewed + 2 * kOwnRenewal < kLongLinger,
               "a flow ends well before a tap that is not told of it forgets it, or stops waiting");
 static_assert(kSilence < kRollCall, "a wiped tap hears every live peer before it forwards");
 
+// So often a tap tells crowded shards of room elsewhere.
+inline constexpr Duration kRoomInterval = 500ms;
+
 }  // namespace refract::backplane

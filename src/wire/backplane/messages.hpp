@@ -84,6 +84,7 @@ enum class Kind : uint8_t {
   kPingRequest,
   kReactions,
   kQueues,  // QueueReadings, taken at Header::time
+  kRoom,    // No body. A new tunnel would get a shard that has room, as the receiver has not.
 
   // From a shard, in a datagram that is padded with zeros. Nothing waits for the answer.
   kCollect = 48,
