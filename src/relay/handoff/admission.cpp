@@ -127,7 +127,8 @@ uint32_t Admission::rank(const Settings& settings) const {
   const uint32_t misses =
       settings.misses().digits(reviewed_at_) + moved + handicap_of(stats_.outage);
   // A full backplane does not count. It is most likely full for the other shards too.
-  const double share = stats_.outage == Outage::kUplink || rations_for_itself() ? 1 : load(settings);
+  const double share =
+      stats_.outage == Outage::kUplink || rations_for_itself() ? 1 : load(settings);
   const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);
   return Load{step, static_cast<uint32_t>(tunnels), misses}.pack();
 }
