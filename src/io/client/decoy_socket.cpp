@@ -10,8 +10,9 @@
 namespace refract::io {
 namespace {
 
-// Older than this, a timestamp more likely shows a step of the calendar clock.
-constexpr Duration kOldestArrival = 100ms;
+// Bytes whose timestamp is older than this when we wake have lain behind a lost segment. No program
+// could read them before that came.
+constexpr Duration kLongestWakeUp = 5ms;
 // Taps keep the flow of a client that has fallen silent for over twice as long.
 constexpr Duration kLongestSleep = 1min;
 // Sooner than a network comes back after a sleep, and so before the kernel can try again.
@@ -19,14 +20,16 @@ constexpr Duration kSleepWatch = 500ms;
 
 // Also says when the bytes reached the kernel. A visit's gaps count from there, and already hold
 // the time that a program takes to wake up and work through earlier records.
-std::pair<size_t, Instant> receive(Socket& socket, MutableBytes buffer, std::error_code& error) {
+std::pair<size_t, Instant> receive(Socket& socket, MutableBytes buffer, Instant woke,
+                                   std::error_code& error) {
   Duration age{};
   const ptrdiff_t size = os::receive_stamped(handle_of(socket), buffer, age);
   if (size <= 0) {
     error = std::make_error_code(size < 0 ? std::errc(errno) : std::errc::not_connected);
     return {0, now()};
   }
-  return {size, now() - std::clamp<Duration>(age, 0s, kOldestArrival)};
+  const Instant arrived = now() - std::max<Duration>(age, 0s);
+  return {size, arrived < woke - kLongestWakeUp ? woke : arrived};
 }
 
 // When the SYN-ACK came, by the kernel's measure of the round trip. The gap before the hello counts
@@ -142,6 +145,7 @@ void DecoySocket::await_data() {
     if (closing_) {
       return;
     }
+    woke_ = now();
     if (const Duration late = loop_.core().draw_wake_up(id_); late > 0ns) {
       pause_reading(now() + late);
     } else {
@@ -172,7 +176,7 @@ void DecoySocket::read() {
       return;
     }
     const MutableBytes buffer = loop_.scratch().first(core.read_size(id_));
-    const auto [size, arrived] = receive(socket_, buffer, error);
+    const auto [size, arrived] = receive(socket_, buffer, woke_, error);
     if (size > 0) {
       reckon(reckoned_, size);
       core.handle_data(id_, buffer.first(size), arrived);

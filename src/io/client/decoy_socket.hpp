@@ -43,6 +43,8 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
   Duration awake_at_;
   Endpoint decoy_;
   Instant asked_;
+  // When it last learned that bytes had come.
+  Instant woke_;
   std::optional<Endpoint> local_;
   std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   // The rest of one write.

@@ -30,18 +30,15 @@ Yardstick::Yardstick(Duration span) {
   }
 }
 
-// A core has one speed alone and another beside a busy sibling, between which a median would flip.
-// Anything slower than that was interrupted.
+// A core has one speed alone and another beside a busy sibling. A profile's reading is taken after
+// its browser has stopped, and a client's in service, so only the quick ones compare.
 Duration Yardstick::read() {
-  const Duration time = time_key_exchange();
-  times_.at(count_++ % kSamples) = time;
-  const std::span latest = std::span(times_).first(std::min<size_t>(count_, kSamples));
-  const Duration longest = 2 * std::ranges::min(latest);
-  Duration sum{};
-  for (const Duration each : latest) {
-    sum += std::min(each, longest);
-  }
-  return sum / std::ssize(latest);
+  constexpr size_t kQuickShare = 10;
+  times_.at(count_++ % kSamples) = time_key_exchange();
+  std::array sorted = times_;
+  const std::span latest = std::span(sorted).first(std::min<size_t>(count_, kSamples));
+  std::ranges::sort(latest);
+  return latest[latest.size() / kQuickShare];
 }
 
 }  // namespace refract::io
