@@ -70,11 +70,13 @@ json run(const json& task) {
   }
   const uint64_t seed = web::hash_name(task["user"].get<std::string>());
   Trainer trainer(task);
-  scheduler.forecast_page = std::bind_front(&Trainer::forecast, &trainer);
+  const client::PageForecaster forecaster = std::bind_front(&Trainer::forecast, &trainer);
+  scheduler.page_forecaster = &forecaster;
   World world(sites_of(task), seed, scheduler);
   trainer.watch(world);
   world.up = {task["up_mbit_s"].get<double>() * 1e6, task["loss"]};
   world.down = {task["down_mbit_s"].get<double>() * 1e6, task["loss"]};
+  world.up.repeats_take_time = world.down.repeats_take_time = true;
   const auto rest = [&] { world.run(600s, [&] { return world.client().flow_count() == 0; }); };
   // A new client first fetches its decoys' profiles, once for good.
   if (!task.value("newcomer", false)) {

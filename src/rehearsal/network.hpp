@@ -37,15 +37,20 @@ struct Link {
   Duration queue = 100ms;
   Instant free_at{};
   uint64_t bytes = 0;
+  // Otherwise a lost packet's repeat takes none of the link's time, so an overloaded link carries
+  // more than it can. The client's tests were staged on that; whatever measures should set it.
+  bool repeats_take_time = false;
 
+  [[nodiscard]] Duration time_for(size_t size) const {
+    return Duration(static_cast<int64_t>(size * 8e9 / bits_per_second));
+  }
   // When the packet leaves the queue; nothing if it is lost.
   std::optional<Instant> carry(size_t size, Instant now, crypto::Random& random) {
     if (free_at > now + queue || random.unit() < loss) {
       return std::nullopt;
     }
     bytes += size;
-    return free_at = std::max(free_at, now) +
-                     Duration(static_cast<int64_t>(size * 8e9 / bits_per_second));
+    return free_at = std::max(free_at, now) + time_for(size);
   }
 };
 
@@ -108,6 +113,9 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
                        std::chrono::round<Duration>(1s * segment.size() / policed_rate);
     }
     const auto left = link_.carry(segment.size() + kHeaders, now, random_);
+    if (!left && link_.repeats_take_time) {
+      link_.free_at = std::max(link_.free_at, now) + link_.time_for(segment.size() + kHeaders);
+    }
     const Instant arrival =
         (left ? *left : std::max(now, link_.free_at) + round_trip_ * 3 / 2) + round_trip_ / 2;
     link_.bytes += left ? 0 : segment.size() + kHeaders;

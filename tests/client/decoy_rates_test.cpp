@@ -68,5 +68,36 @@ TEST_F(ThrottledDecoy, ASlowLinkIsNoDecoysFault) {
   EXPECT_EQ(throttled(), 0);
 }
 
+TEST(SlowLink, ALongBacklogDoesNotFillItWithFlows) {
+  std::vector<Site> light;
+  for (const char* host : {"a.example", "b.example", "c.example", "d.example", "e.example"}) {
+    light.push_back(site({.host = host, .download = 60'000, .pause = {1000, 20'000}}));
+  }
+  World world(light);
+  world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened) {
+      tunnel->write(event.stream, Bytes(16'000'000));
+    }
+  };
+  world.run(60s);
+  world.down = {.bits_per_second = 500e3, .repeats_take_time = true};
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  size_t received = 0;
+  world.application = [&](const Event&) {
+    while (const size_t part = world.client().peek(id).size()) {
+      world.client().consume(id, part);
+      received += part;
+    }
+  };
+  world.run(20s);
+  size_t open = 0;
+  for (int second = 0; second < 30; ++second) {
+    world.run(1s);
+    open += world.client().flow_count();
+  }
+  EXPECT_LT(open / 30, 33);
+  EXPECT_GT(received, 1'500'000) << "of the 3.1 MB that the link carries";
+}
+
 }  // namespace
 }  // namespace refract::client

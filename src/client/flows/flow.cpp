@@ -343,7 +343,7 @@ void Flow::begin_visit(Instant now) {
     prepared_ = prepare_visit(tls_->session().resumed);
   }
   card_.seed = prepared_->seed;
-  origin_ = now - 2 * decoy_->round_trip();
+  origin_ = first_origin_ = now - 2 * decoy_->round_trip();
   visitor_ = std::move(prepared_->visitor);
   prepared_.reset();
   card_.timeline = Timeline(visitor_->player().visit(), decoy_->round_trip(), decoy_->horizon());
@@ -605,6 +605,17 @@ bool Flow::useful(Instant now) const {
   return !spent_ && !orphaned_ && !ended_ &&
          now - std::max(awaiting_since_, origin_ + next_arrival()) <
              kLate + 2 * decoy_->round_trip();
+}
+
+bool Flow::is_crowded_out(Instant now) const {
+  constexpr Duration kQueue = 30ms;
+  constexpr Duration kFarBehind = 1s;
+  constexpr Duration kDue = 200ms;
+  constexpr Duration kFrozen = 4s;
+  return visitor_ && connect_time_ > decoy_->round_trip() + kQueue && !spent_ && !ended_ &&
+         !server_waits() && now - last_progress_ < kFrozen &&
+         origin_ + next_arrival() < now + kDue &&
+         std::max(origin_, now - next_arrival()) - first_origin_ > kFarBehind;
 }
 
 void Flow::project(Instant now, Forecast& into) const {

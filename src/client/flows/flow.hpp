@@ -95,6 +95,9 @@ class Flow {
   [[nodiscard]] bool useful(Instant now) const;
   [[nodiscard]] bool used_token() const { return tag_.ephemeral == crypto::Key{}; }
   [[nodiscard]] bool proved() const { return proved_; }
+  // Its SYN met a queue, and its server's records come far behind their time. A flow that a censor
+  // throttles or has frozen is slow too, but meets no queue.
+  [[nodiscard]] bool is_crowded_out(Instant now) const;
   void project(Instant now, Forecast& into) const;
   // For how much longer the relay's records will keep coming with no more than `gap` between them.
   [[nodiscard]] Duration steady_for(Duration gap, Instant now) const;
@@ -184,6 +187,8 @@ class Flow {
   Instant held_until_ = kNever;
   // The instant that the card's timeline counts from, moved as records come early or late.
   Instant origin_;
+  // What that was when its visit began.
+  Instant first_origin_ = kNever;
   Duration longest_wait_{};
   Instant last_answer_{};
   Duration connect_time_{};

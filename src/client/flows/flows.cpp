@@ -201,6 +201,13 @@ bool Flows::would_queue(const Decoy& decoy, Instant now) const {
          now - last->second->started() < kLongestSilence && load(now).up > kMostBusy;
 }
 
+bool Flows::fill_link_down(Instant now) const {
+  constexpr ptrdiff_t kEnough = 3;
+  return std::ranges::count_if(flows_, [&](const auto& entry) {
+           return entry.second->is_crowded_out(now);
+         }) >= kEnough;
+}
+
 bool Flows::is_busy(const Decoy& decoy) const {
   return std::ranges::count_if(flows_, [&](const auto& entry) {
            return &entry.second->decoy() == &decoy && entry.second->in_handshake();

@@ -62,6 +62,9 @@ class Flows {
   [[nodiscard]] Shares load(Instant now) const;
   // A visit to it is an upload, and would begin behind another, which ordinary ones seldom do.
   [[nodiscard]] bool would_queue(const Decoy& decoy, Instant now) const;
+  // Those under way bring all that the link can. Further ones would only make them all time out,
+  // and then look useless, and be replaced by still more.
+  [[nodiscard]] bool fill_link_down(Instant now) const;
   // Those of `decoys` that may get another flow now. If `desperate`, then the one whose rest ends
   // first may when all are resting.
   [[nodiscard]] Decoys playable(const Decoys& decoys, bool desperate, Instant now) const;

@@ -24,8 +24,8 @@ struct Scheduler {
   std::optional<float> most_busy;
   // The bytes an hour that listening and small talk may cost.
   float idle_budget = 100e6;
-  // Only the tool that fits the forecast replaces it.
-  PageForecaster forecast_page = forecast_page_as_learned;
+  // In place of the learned one, for the tool that fits it.
+  const PageForecaster* page_forecaster = nullptr;
 };
 
 }  // namespace refract::client

@@ -303,6 +303,12 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     }
   }
   goal::Carry carry{demand(turn.supply, now), turn.supply.room};
+  if (parts_.flows.fill_link_down(now)) {
+    carry.demand.down = 0;
+    for (Forecast& expected : carry.demand.expected) {
+      expected.down = {};
+    }
+  }
   if (turn.can_wait && is_talking() && !parts_.shortage.is_hopeless()) {
     const goal::Room lack = lack_of_small_talk(turn.supply.room);
     if (auto pick = choose(lack, turn.decoys); pick || (lack.up <= 0 && lack.down <= 0)) {
@@ -488,6 +494,7 @@ Decoys TunnelPlanner::due_for_probe(Instant now) const {
 
 Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
   Session& session = *session_;
+  const PageForecaster* forecaster = dispatcher_.settings().page_forecaster;
   const DemandModel::Setting setting{
       .talking = is_talking(),
       .supply = supply.room,
@@ -495,7 +502,7 @@ Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
       .round_trip = parts_.decoys.round_trip(),
       .newcomers = parts_.streams.newcomers(session),
       .upward_price = price_upward(parts_.decoys.decoys(), dispatcher_.prices()),
-      .forecast_page = dispatcher_.settings().forecast_page};
+      .forecast_page = forecaster != nullptr ? *forecaster : forecast_page_as_learned};
   Demand demand = session.demand.predict(*session.tunnel, setting, now);
   if (parts_.shortage.is_hopeless()) {
     const auto worth = static_cast<float>(parts_.shortage.worth_awaiting(*session.tunnel, now));
