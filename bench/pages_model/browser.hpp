@@ -11,6 +11,9 @@
 
 namespace refract::model {
 
+// What an extension in the browser would tell the client.
+inline bool page_is_loading = false;
+
 class Browser {
  public:
   Browser(client::World& world, Dialer dial, const nlohmann::json& habits);
