@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 Array = NDArray[numpy.float32]
 
 # As in src/client/planning/page_forecast.hpp and page_signs.hpp.
-SIGNS, SPANS, HIDDEN = 29, 8, 24
+SIGNS, SPANS, HIDDEN = 28, 8, 24
 COLUMNS = SIGNS + 3 * SPANS
 _UP_UNIT, _DOWN_UNIT = 300, 10e3
 # The bytes that come are below the low outlook so often, and below the high one so often.

@@ -51,10 +51,8 @@ json Browser::load(const json& page) {
   dialled_ = 0;
   read(page);
   ask(0);
-  page_is_loading = true;
   const bool ok = world_.run(kTimeout, [this] { return unfinished_ == 0; });
   const Duration taken = world_.now() - began + milliseconds(page["tail_ms"]);
-  page_is_loading = false;
   if (!ok) {
     give_up();
   }

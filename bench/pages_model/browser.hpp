@@ -11,9 +11,6 @@
 
 namespace refract::model {
 
-// What an extension in the browser would tell the client.
-inline bool page_is_loading = false;
-
 class Browser {
  public:
   Browser(client::World& world, Dialer dial, const nlohmann::json& habits);

@@ -69,7 +69,6 @@ json run(const json& task) {
     scheduler.most_busy = task["most_busy"].get<float>();
   }
   const uint64_t seed = web::hash_name(task["user"].get<std::string>());
-  client::Streams::answer_early = task.value("early_success", false);
   Trainer trainer(task);
   const client::PageForecaster forecaster = std::bind_front(&Trainer::forecast, &trainer);
   scheduler.page_forecaster = &forecaster;

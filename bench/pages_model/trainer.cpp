@@ -5,7 +5,6 @@
 
 #include <fstream>
 
-#include "browser.hpp"
 #include "wire/invariant.hpp"
 
 namespace refract::model {
@@ -44,11 +43,7 @@ Trainer::Trainer(const json& task) : task_(task) {
   }
 }
 
-void Trainer::forecast(const client::PageSigns& seen, client::Demand& demand) {
-  client::PageSigns signs = seen;
-  if (task_.value("hints", false)) {
-    signs.values[client::PageSigns::kLoading] = page_is_loading ? 1 : -1;
-  }
+void Trainer::forecast(const client::PageSigns& signs, client::Demand& demand) {
   if (task_.contains("samples") &&
       (forecasts_.empty() || world_->now() - forecasts_.back().first > kSampleGap)) {
     forecasts_.emplace_back(world_->now(), signs);

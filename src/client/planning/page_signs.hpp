@@ -39,8 +39,6 @@ struct PageSigns {
     kAnnouncedLately,
     kReceivedNow,
     kReceivedLately,
-    // 1 while the browser says that a page is loading, -1 once it has loaded, and 0 with no word.
-    kLoading,
     kCount
   };
   static constexpr size_t kOfWorth = kRoundTrip;

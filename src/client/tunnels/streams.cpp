@@ -41,10 +41,6 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
     session->calls.expect_answer(now);
   } else {
     session->demand.opened_stream(stream.destination.host, *session->tunnel, now);
-    if (answer_early) {
-      stream.ready = true;
-      events_.push_back({Event::Kind::kReady, id});
-    }
   }
 }
 

@@ -29,8 +29,6 @@ class Streams {
  public:
   // As in tunnel::Tunnel. A stream waits until place_waiting() finds it a tunnel.
   StreamId open(const tunnel::Destination& destination, Instant now);
-  // Streams are ready once they are dialled, and a refusal then shows as a reset.
-  static inline bool answer_early = false;
   size_t writable(StreamId id);
   void write(StreamId id, ByteView bytes, Instant now);
   void finish(StreamId id);
