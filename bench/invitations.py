@@ -5,6 +5,7 @@ import math
 import statistics
 import sys
 import time
+from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 
@@ -37,11 +38,14 @@ def _arrive(lab: Lab, client: Host, text: str, publisher: str, awaits_bundle: bo
                 seen.bundle = time.monotonic() - began
                 break
             time.sleep(0.05)
-    shared = min((each.stat().st_mtime_ns for each in state.glob("profiles/*")), default=0)
+    shared = min((each.stat().st_mtime_ns for each in state.glob("profiles/*.visits")), default=0)
     lab.stop(client, station.JOB)
-    offset = time.time_ns() - time.monotonic_ns()
-    seen.first_visits = sum(json.loads(line)["start_ns"] + offset < shared
-                            for line in station.flow_log(lab, client).read_text().splitlines())
+    flows = list(map(json.loads, station.flow_log(lab, client).read_text().splitlines()))
+    seen.first_visits = sum(flow["start_ns"] < shared for flow in flows)
+    if seen.page > PATIENCE_SECONDS:
+        print(f"{client.name} had no page:",
+              dict(Counter(f"{flow['decoy']} {flow['outcome']}" for flow in flows)),
+              lab.log(client, station.JOB).read_text()[-300:], file=sys.stderr)
     return seen
 
 

@@ -40,12 +40,13 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="from `offline record`")
     parser.add_argument("decoys", type=lambda text: text.split(","), help="joined by commas")
     parser.add_argument("--recordings", type=int, default=64, help="in each decoy's profile")
+    parser.add_argument("--persona", choices=("chromium", "libcurl"), default="chromium")
     args = parser.parse_args()
     for decoy in args.decoys:
         visits = corpus.visits_to(args.folder, decoy)
+        first = [line for line in visits[args.recordings:] if not json.loads(line)["resumed"]]
         compare(decoy, corpus.profile_of(args.folder, decoy, visits[:args.recordings]),
-                [scripts.parse(line) for line in visits[args.recordings:]
-                 if not json.loads(line)["resumed"]])
+                offline.real_visits(first, args.persona))
 
 
 if __name__ == "__main__":

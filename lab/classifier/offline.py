@@ -35,7 +35,7 @@ def tell(real: list[dataset.Measured], drawn: list[Script], searched: list[Scrip
     return budget.measure(data, "", listed)
 
 
-def _real(lines: list[str], persona: str) -> list[Script]:
+def real_visits(lines: list[str], persona: str) -> list[Script]:
     """Chromium's window updates go by the clock, so no drawn visit has them before it is played."""
     visits = list(map(parse, lines))
     for visit in visits if persona == "chromium" else ():
@@ -50,7 +50,7 @@ def _drawn(name: str, args: argparse.Namespace, decoy: str, recorded: list[str],
     design, _, counted = name.partition("+")
     kind, _, *batch = design.split(":")
     if kind == "real":
-        return _real(recorded[:count], args.persona), ""
+        return real_visits(recorded[:count], args.persona), ""
     if kind in ("remix", "starter"):
         words: list[object] = ["remix", corpus.profile_of(folder, decoy, recorded), count, seed,
                                *["--starter"] * (kind == "starter")]
@@ -69,7 +69,7 @@ def _drawn(name: str, args: argparse.Namespace, decoy: str, recorded: list[str],
 def _score(args: argparse.Namespace) -> None:
     for decoy in args.decoys:
         visits = corpus.visits_to(args.folder, decoy)
-        real = measure(_real(visits[:args.flows], args.persona))
+        real = measure(real_visits(visits[:args.flows], args.persona))
         # From the far end, so that a design's recordings are the same for any number of flows.
         spare = visits[args.flows:][::-1]
         for name in args.designs:

@@ -6,6 +6,7 @@
 
 #include "cover/draw.hpp"
 #include "io/system/files.hpp"
+#include "known_bug.hpp"
 
 namespace refract::cover {
 namespace {
@@ -29,6 +30,23 @@ TEST(Samples, OfAStoredProfileKeepTheirIdsInEitherForm) {
   }
   EXPECT_EQ(ids.size(), 64);
   EXPECT_EQ(digest, 642216239);
+}
+
+TEST(Samples, OneLinksVisitsDifferAsMuchAsAStartersDo) {
+  const auto lengths_in = [](const Bytes& stored) {
+    const Profile profile = Profile::parse(stored);
+    crypto::Random random(1);
+    std::set<uint64_t> kilobytes;
+    for (int count = 0; count < 100; ++count) {
+      kilobytes.insert(draw(profile, Seed::fresh(profile, false, random)).offset(Side::kServer) >>
+                       10);
+    }
+    return kilobytes.size();
+  };
+  const Profile whole = stored_profile();
+  KNOWN_BUG(3660, {
+    EXPECT_GE(lengths_in(samples_of(whole).at(0)), lengths_in(starter_profile(whole)));
+  });
 }
 
 TEST(Samples, KeepATimersTimes) {

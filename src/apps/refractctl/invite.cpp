@@ -41,7 +41,8 @@ void write_invitation(const std::string& name, const std::string& link) {
   io::write_files(
       std::array{io::FileWrite{name + ".txt", link + "\n"}, io::FileWrite{name + ".png", picture}});
   fmt::print("{}.txt  {} characters; {}\n", name, link.size(),
-             picture ? "its QR code is " + name + ".png" : "too long for a QR code");
+             picture ? "its QR code is " + name + ".png"
+                     : "too long for a QR code, but try fewer --decoys");
 }
 
 void invite(const io::FleetFiles& files, Options options) {
@@ -62,12 +63,13 @@ void invite(const io::FleetFiles& files, Options options) {
     write_invitation(options.count == 1 ? options.name : fmt::format("{}-{}", options.name, number),
                      inviter.invite(random));
   }
-  fmt::print("publisher    {}\nexpires      {:%Y-%m-%d}\n{} Give the fingerprint by another way.\n",
-             config::fingerprint(bundle->publisher),
-             fmt::gmtime(options.settings.expires.time_since_epoch().count()),
-             options.settings.is_for_many
-                 ? "Any number of people may use one link."
-                 : "Give each person a link of their own; for a post, use --for-many.");
+  fmt::print(
+      "publisher    {}\nexpires      {:%Y-%m-%d}\n{}\nGive the fingerprint by another way.\n",
+      config::fingerprint(bundle->publisher),
+      fmt::gmtime(options.settings.expires.time_since_epoch().count()),
+      options.settings.is_for_many
+          ? "Any number of people may use one link."
+          : "Give each person a link of their own; for a post, use --for-many.");
 }
 
 }  // namespace

@@ -2,20 +2,33 @@
 
 #include <functional>
 
+#include "client/decoys/deck.hpp"
 #include "config/catalogue.hpp"
 #include "config/invitation.hpp"
 #include "cover/sample.hpp"
-#include "cover/summary.hpp"
 
 namespace refract::ctl {
 namespace {
 
-// A decoy is slow if a visit brings less than this, or takes longer.
-constexpr uint64_t kFewBytes = 4000;
-constexpr Duration kLongVisit = 15s;
-constexpr uint32_t kSummaryDraws = 24;
 // For a draw of samples that leaves the link short.
 constexpr int kTries = 16;
+
+// Whether a client with only these visits soon gets others. A visit of one request has no room in
+// which to ask for them.
+bool leads_on(const Bytes& stored) {
+  constexpr float kLeastUp = 200, kLeastDown = 2000;
+  constexpr int kDraws = 8;
+  const auto profile = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
+  crypto::Random random(profile->id);
+  float up = 0;
+  float down = 0;
+  for (int count = 0; count < kDraws; ++count) {
+    const client::Card card(profile, cover::Seed::fresh(*profile, false, random), {80ms});
+    up += client::total(card.forecast.up) / kDraws;
+    down += client::total(card.forecast.down) / kDraws;
+  }
+  return up >= kLeastUp && down >= kLeastDown;
+}
 
 }  // namespace
 
@@ -28,12 +41,13 @@ Inviter::Inviter(config::Bundle bundle, const crypto::Key& signing_key, Settings
 }
 
 void Inviter::add(const config::Bundle::Decoy& decoy, const cover::Profile& profile) {
-  const cover::Summary mean = cover::summarise(profile, kSummaryDraws);
   // A counted site's starter draws from all its files, and samples would repeat far more.
   const bool needs_starter = settings_.is_for_many || !profile.stock.shelves.empty();
-  Choice choice{{decoy.name, config::few_of(decoy.addresses), decoy.port},
-                needs_starter ? std::vector<Bytes>{decoy.profile} : cover::samples_of(profile),
-                mean.bytes.server < kFewBytes || mean.duration > kLongVisit};
+  const std::vector<Bytes> all =
+      needs_starter ? std::vector<Bytes>{decoy.profile} : cover::samples_of(profile);
+  Choice choice{{decoy.name, config::few_of(decoy.addresses), decoy.port}};
+  std::ranges::copy_if(all, std::back_inserter(choice.profiles), leads_on);
+  choice.is_last_resort = 4 * choice.profiles.size() < 3 * all.size();
   std::ranges::sort(choice.profiles, {}, &Bytes::size);
   if (!choice.profiles.empty()) {
     choices_.push_back(std::move(choice));
@@ -53,7 +67,7 @@ std::string Inviter::sign(std::span<const Choice> named, Pick pick) const {
 // Keeps the best few, and each further one for as long as the heaviest together are short.
 void Inviter::narrow_choices() {
   std::ranges::sort(choices_, {}, [](const Choice& choice) {
-    return std::pair(choice.is_slow, choice.typical().size());
+    return std::pair(choice.is_last_resort, choice.typical().size());
   });
   const size_t named = settings_.decoys = std::min(settings_.decoys, choices_.size());
   const auto is_short_up_to = [&](size_t end) {
@@ -62,7 +76,7 @@ void Inviter::narrow_choices() {
   };
   can_be_short_ = is_short_up_to(named);
   size_t kept = named;
-  while (kept < choices_.size() && !choices_[kept].is_slow && is_short_up_to(kept + 1)) {
+  while (kept < choices_.size() && !choices_[kept].is_last_resort && is_short_up_to(kept + 1)) {
     ++kept;
   }
   choices_.resize(kept);
@@ -70,7 +84,9 @@ void Inviter::narrow_choices() {
 
 std::string Inviter::invite(crypto::Random& random) {
   if (choices_.empty()) {
-    throw Error("the bundle has no decoy that an invitation could name; run `refractctl bundle`");
+    throw Error(
+        "no decoy of the bundle has visits with room to ask for it, so none can be named. List a "
+        "site with pages, and run `refractctl bundle`");
   }
   if (!can_be_short_) {
     narrow_choices();

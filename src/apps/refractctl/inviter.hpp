@@ -32,8 +32,8 @@ class Inviter {
     config::Bundle::Decoy decoy;
     // In the order of their sizes.
     std::vector<Bytes> profiles;
-    // Its visits would take long to bring the bundle.
-    bool is_slow = false;
+    // Many of its samples are left out for want of room, so the rest are not like its visitors.
+    bool is_last_resort = false;
 
     [[nodiscard]] const Bytes& typical() const { return profiles[profiles.size() / 2]; }
   };
