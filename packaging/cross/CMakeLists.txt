@@ -3,7 +3,8 @@
 add_custom_target(archived)
 add_dependencies(archived refract-client)
 install(PROGRAMS $<TARGET_FILE:refract-client> DESTINATION . COMPONENT archive)
-install(FILES ../../docs/client.md ../../docs/devices.md ../../docs/threat-model.md
+install(FILES ../../docs/client.md ../../docs/invitations.md ../../docs/local-page.md
+              ../../docs/devices.md ../../docs/threat-model.md
               ../../docs/whole-device.md ../../CHANGELOG.md
         DESTINATION docs COMPONENT archive)
 install(FILES ../../LICENSE DESTINATION licences RENAME refract-client COMPONENT archive)

@@ -1,5 +1,6 @@
 """What only Windows' client does. run.sh runs this, under Wine."""
 
+import json
 import os
 import pty
 import re
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import fleet, session, station
+from lab import fleet, invitations, session, station
 from lab.plan import Options
 
 
@@ -100,13 +101,33 @@ def test_a_publisher_that_is_not_confirmed_is_not_stored(lab, folder):
 
 
 def test_the_window_stays_until_its_error_has_been_read(lab, folder):
+    for name in ("one.txt", "two.txt"):
+        shutil.copy(fleet.bundle_file(lab), folder / name)
     with double_click(lab, folder) as window:
-        window.await_text("save it as bundle.txt")
+        window.await_text("are both bundles")
         window.await_text("Загрузки")
         window.await_text("Press Enter")
         assert window.process.poll() is None
         window.type("\r")
         assert window.process.wait(60) == 1
+
+
+def test_with_no_bundle_a_double_click_shows_the_page(lab, folder):
+    def post(action, **body):
+        return json.loads(lab.output("client0", [
+            "curl", "-fsS", url + action, "-H", f"Origin: {url.rsplit('/', 2)[0]}", "-d", "@-"
+        ], json.dumps(body)))
+
+    with double_click(lab, folder) as window:
+        window.await_text("the page is at")
+        url = (state_folder() / "page/address").read_text()
+        proxy = post("connect", text=invitations.scanned(lab, "link", "--decoys", 1),
+                     publisher=fleet.client(lab)[-1])["status"]["proxy"]
+        assert lab.output("client0", ["curl", "-fsS", "-x", f"socks5h://{proxy}",
+                                      "https://blocked.example/"])
+        assert post("wipe") == {"status": {"state": "wiped"}}
+        assert window.process.wait(60) == 0
+    assert not state_folder().exists()
 
 
 def test_a_state_folder_serves_one_client(lab, folder):

@@ -41,6 +41,10 @@ def test_the_users_disabled_features_join_the_launchers(launch):
     assert words.splitlines()[-1] == "a page"
 
 
+def test_with_no_name_it_takes_an_installed_browser(launch):
+    assert "--proxy-server=socks5://127.0.0.1:9" in launch("--port", "9").stdout
+
+
 def test_a_stored_profile_is_named_and_left_alone(launch, tmp_path):
     stored = tmp_path / "my home/.local/share/refract/firefox"
     stored.mkdir(parents=True)
@@ -50,7 +54,7 @@ def test_a_stored_profile_is_named_and_left_alone(launch, tmp_path):
 
 
 @pytest.mark.parametrize("words, cause", [
-    ((), "usage"), (("lynx",), "usage"), (("--port",), "usage"),
+    (("lynx",), "usage"), (("--port",), "usage"),
     *((("--port", port, "firefox"), "no port") for port in ("", "0", "65536", "1); x", "9" * 30)),
 ])
 def test_bad_arguments_start_no_browser(launch, words, cause):

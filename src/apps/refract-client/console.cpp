@@ -23,7 +23,7 @@ class Console {
   // Further signals change nothing, since one stop often comes as two.
   void run(refract_settings settings, const std::function<void(const refract_client*)>& started) {
     settings.context = this;
-    settings.on_log = log;
+    settings.on_log = log_to_console;
     settings.on_status = end_if_stopped;
     settings.confirm_publisher = io::os::has_terminal() ? ask : nullptr;
     take_signals();
@@ -41,10 +41,6 @@ class Console {
   }
 
  private:
-  static void log(void* /*console*/, int level, const char* line) {
-    spdlog::log(level == REFRACT_LOG_INFO ? spdlog::level::info : spdlog::level::warn, "{}", line);
-  }
-
   static void end_if_stopped(void* console, const refract_status* status) {
     if (status->state == REFRACT_STOPPED) {
       static_cast<Console*>(console)->io_.stop();
@@ -126,10 +122,11 @@ void serve_tor(const ManagedTransport& tor, const Arguments& arguments, Settings
 
 }  // namespace
 
+void log_to_console(void* /*context*/, int level, const char* line) {
+  spdlog::log(level == REFRACT_LOG_INFO ? spdlog::level::info : spdlog::level::warn, "{}", line);
+}
+
 void run_in_console(const Arguments& arguments) {
-  // Such as the room in which a profile was unpacked.
-  io::os::return_large_blocks_when_freed();
-  io::os::raise_descriptor_limit();
   Settings settings(arguments);
   if (const auto tor = ManagedTransport::from_environment()) {
     serve_tor(*tor, arguments, settings);

@@ -1,11 +1,24 @@
 #include "apps/refract-client/console.hpp"
+#include "apps/refract-client/page/page.hpp"
 #include "io/library/settings.hpp"
+#include "io/system/os.hpp"
 #include "io/system/program.hpp"
 
 namespace {
 
 CLI::Range within(refract::io::Limits limits, double unit = 1) {
   return {limits.least / unit, limits.most / unit};
+}
+
+void run(const refract::Arguments& arguments, bool wants_page, bool has_arguments) {
+  // Such as the room in which a profile was unpacked.
+  refract::io::os::return_large_blocks_when_freed();
+  refract::io::os::raise_descriptor_limit();
+  if (wants_page || refract::page::is_needed(arguments, has_arguments)) {
+    refract::page::run(arguments);
+  } else {
+    refract::run_in_console(arguments);
+  }
 }
 
 }  // namespace
@@ -18,8 +31,10 @@ int main(int argc, char** argv) {
   CLI::App app("A local proxy that reaches blocked sites through visits to allowed ones.",
                "refract-client");
   app.add_option("bundle", arguments.bundle,
-                 "The bundle's file, or the bundle itself as one line [the one beside the program, "
-                 "or else the last]");
+                 "A bundle or an invitation, or its file [the one beside the program, or else the "
+                 "last]");
+  bool wants_page = false;
+  app.add_flag("--page", wants_page, "Show a page in the browser, and connect only from there");
   app.add_option("--listen", arguments.listen,
                  "Where to serve SOCKS and HTTP [127.0.0.1:1080, or nowhere with a TUN device]")
       ->type_name("ADDRESS:PORT");
@@ -84,5 +99,5 @@ int main(int argc, char** argv) {
   app.add_option("--flow-log", arguments.flow_log,
                  "Append a JSON line about each connection to a decoy")
       ->type_name("FILE");
-  return refract::io::run_program(app, argc, argv, [&] { refract::run_in_console(arguments); });
+  return refract::io::run_program(app, argc, argv, [&] { run(arguments, wants_page, argc > 1); });
 }

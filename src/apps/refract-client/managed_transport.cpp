@@ -12,6 +12,7 @@ namespace refract {
 namespace {
 
 constexpr const char* kName = "refract";
+constexpr const char* kVersions = "TOR_PT_MANAGED_TRANSPORT_VER";
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
@@ -34,8 +35,10 @@ void say(std::string_view line) {
 
 }  // namespace
 
+bool ManagedTransport::is_asked_for() { return !list(kVersions).empty(); }
+
 std::optional<ManagedTransport> ManagedTransport::from_environment() {
-  const std::vector<std::string> versions = list("TOR_PT_MANAGED_TRANSPORT_VER");
+  const std::vector<std::string> versions = list(kVersions);
   if (versions.empty()) {
     return std::nullopt;
   }

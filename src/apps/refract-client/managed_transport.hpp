@@ -10,6 +10,7 @@ namespace refract {
 // the environment and reads the answers from standard output. The transport's name is "refract".
 class ManagedTransport {
  public:
+  static bool is_asked_for();
   // Nothing unless Tor started this process. Throws Error, having told Tor, if it asks for
   // something that cannot be done.
   static std::optional<ManagedTransport> from_environment();

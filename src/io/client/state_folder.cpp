@@ -20,11 +20,9 @@ constexpr const char* kGiven = "given.bundle";
 constexpr const char* kRefreshed = "refreshed.bundle";
 constexpr const char* kEarlier = "earlier";
 constexpr const char* kProfiles = "profiles";
+constexpr std::array kNotes{"decoys", "spent", "bundle-part"};
 
-const char* name_of(StateFolder::Note note) {
-  constexpr std::array kNames{"decoys", "spent", "bundle-part"};
-  return kNames.at(static_cast<size_t>(note));
-}
+const char* name_of(StateFolder::Note note) { return kNotes.at(static_cast<size_t>(note)); }
 
 // Where a note goes while its own file cannot be replaced, as when another program holds it open.
 // Only `decoys` has the sites that a bundle withdraws, and that bundle is saved in any case.
@@ -152,7 +150,7 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
   }
   if (given != offered) {
     try {
-      write_file(path_ / kGiven, text, Access::kPrivate);
+      pin(text);
     } catch (const Error& error) {
       if (!given) {
         throw;
@@ -175,7 +173,33 @@ std::optional<config::Bundle> StateFolder::replaced_by(std::string_view text) co
   return last.serial < serial ? std::optional(last) : std::nullopt;
 }
 
-bool StateFolder::has_publisher() const { return exists(path_ / kGiven); }
+bool StateFolder::has_publisher(const Path& folder) { return exists(folder / kGiven); }
+
+std::string StateFolder::unpin() const {
+  std::string text = given_bundle();
+  std::filesystem::remove(path_ / kGiven);
+  return text;
+}
+
+void StateFolder::pin(std::string_view text) const {
+  write_file(path_ / kGiven, text, Access::kPrivate);
+}
+
+void StateFolder::wipe() const {
+  std::set<Path> own{kGiven, kRefreshed, address_count().filename()};
+  for (const char* note : kNotes) {
+    own.insert({note, spare_of(note)});
+  }
+  for (const Path& path : std::vector<Path>(std::filesystem::directory_iterator(path_), {})) {
+    const bool is_draft =
+        own.contains(path.stem()) && path.extension().native().size() == kDraftEnding.size();
+    if (own.contains(path.filename()) || is_draft) {
+      std::filesystem::remove(path);
+    }
+  }
+  std::filesystem::remove_all(path_ / kEarlier);
+  std::filesystem::remove_all(path_ / kProfiles);
+}
 
 std::string StateFolder::given_bundle() const {
   // It names the file if that is damaged.

@@ -35,7 +35,13 @@ class StateFolder {
   void check(const config::Bundle& offered, WallTime now) const;
   // The bundle that has been in use, if `text` is newer. Only until that is admitted.
   [[nodiscard]] std::optional<config::Bundle> replaced_by(std::string_view text) const;
-  [[nodiscard]] bool has_publisher() const;
+  [[nodiscard]] bool has_publisher() const { return has_publisher(path_); }
+  static bool has_publisher(const Path& folder);
+  // After this, admit() takes any publisher. Returns the text for pin() to undo it with.
+  [[nodiscard]] std::string unpin() const;
+  void pin(std::string_view text) const;
+  // Deletes all that a client stores, and nothing else: the folder may be one of the user's own.
+  void wipe() const;
   // The text of the last bundle that was admitted. Only if it has a publisher.
   [[nodiscard]] std::string given_bundle() const;
   // Earlier ones are kept for as long as they have something that it lacks.

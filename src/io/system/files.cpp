@@ -45,7 +45,7 @@ class Draft {
 
   void fill(std::string_view content, Access access) {
     make_folder(target_.parent_path());
-    name_ = target_.string() + ".XXXXXX";
+    name_ = target_.string().append(kDraftEnding);
     const int file = os::create_unique(name_);
     if (file < 0) {
       fail("write", path_);

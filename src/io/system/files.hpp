@@ -20,6 +20,10 @@ std::string read_text(const Path& path, size_t limit = size_t{16} << 20);
 
 enum class Access : uint8_t { kPublic, kPrivate };
 
+// A file is first written beside its place, with an ending of this form. A power cut may leave
+// that.
+inline constexpr std::string_view kDraftEnding = ".XXXXXX";
+
 // Replaces the file whole or not at all, even across a power cut, and makes its folder.
 void write_file(const Path& path, std::string_view content, Access access = Access::kPublic);
 
