@@ -6,6 +6,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 |---|---|
 | `decisions/` | Design decision: the problem, the options tried with their numbers, why one won |
 | `runs/` | Past measurement, check or trial |
+| `prototypes/` | Design that lost and was never merged, as a patch that a decision describes |
 | [`bugs/`](bugs/README.md) | Bug, in `open/` or `fixed/`, under the number that it has in tests |
 
 `python3 journal/index.py` writes this page and the list of bugs.
@@ -29,8 +30,10 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Profiles from a busy machine](decisions/busy-recordings.md)
 - [Cover's corner cases](decisions/cover-corner-cases.md)
 - [Cover: what a flow plays](decisions/cover.md)
+- [Keeping the decoy's socket alive](decisions/live-decoy.md)
 - [Pools, batches and shares](decisions/shares.md)
 - [Visits from a model of the site](decisions/site-model.md)
+- [Steering visits by the user's need](decisions/steering.md)
 
 ### Faults and overload
 

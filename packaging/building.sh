@@ -13,7 +13,8 @@ install_packages() {
 }
 
 # parts FOLDER...: the targets that build all that lies in these folders.
-parts() { find "$@" -name CMakeLists.txt -printf '%h/all\n'; }
+# A project of its own, such as a program that embeds the client, is no part.
+parts() { grep -rL --include=CMakeLists.txt '^project(' "$@" | sed 's/CMakeLists.txt$/all/'; }
 
 # build release|sanitize TARGET...: with REFRACT_GUIDED, a release build also makes the relay of
 # cmake/Guided.cmake, which labs then run. Silent unless it has work to do or fails.

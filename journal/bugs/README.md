@@ -141,8 +141,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 - [Bug 3420: on a path with queues, a refracted flow's round trip is too steady (open)](open/3420-a-steady-round-trip-on-a-queued-path.md)
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
-- [Bug 3491: a queue on a rare longer path can drain into a shorter one (open)](open/3491-a-queue-on-a-rare-longer-path.md)
 - [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)
+- [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
 
 ## Fixed
 
@@ -856,5 +856,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3460: under Wine, a killed client's program now and then got no reset](fixed/3460-wine-keeps-a-killed-clients-socket.md)
 - [Bug 3471: the relay's own probes reset streams behind a dead uplink](fixed/3471-probes-reset-streams-behind-a-dead-uplink.md)
 - [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
+- [Bug 3491: a queue on a rare longer path can drain into a shorter one (open)](fixed/3491-a-queue-on-a-rare-longer-path.md)
 - [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)
 - [Bug 3680: a search for a NAT64 passed for a leak](fixed/3680-a-search-for-a-nat64-passed-for-a-leak.md)
