@@ -388,6 +388,23 @@ TEST(ScarceRoom, ACensorWhoFreezesFlowsIsNoSlowLink) {
   }
 }
 
+TEST(ScarceRoom, FrozenFlowsWhoseSynsMetAQueueAreNoFullLink) {
+  Duration taken{};
+  for (uint64_t user = 0; user < 3; ++user) {
+    World world({sites()[kFiles], sites()[kCalls]}, user);
+    ASSERT_EQ(fetch(world, 6, 0s, 500, 50'000).whole, 6);
+    world.run(5s);
+    for (Site& each : world.sites) {
+      each.freeze_after = 15'000;
+      each.round_trip = 200ms;
+    }
+    const Instant began = world.now();
+    EXPECT_EQ(fetch(world, 6, 0s, 500, 50'000).whole, 6);
+    taken += world.now() - began;
+  }
+  EXPECT_LT(taken / 3 / 1ms, 6500);
+}
+
 TEST(ScarceRoom, AnOutageIsNoShortage) {
   for (const Duration span : {10s, 35s}) {
     World world(sites());

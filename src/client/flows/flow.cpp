@@ -612,9 +612,9 @@ bool Flow::is_crowded_out(Instant now) const {
   constexpr Duration kFarBehind = 1s;
   constexpr Duration kDue = 200ms;
   constexpr Duration kFrozen = 4s;
-  return visitor_ && connect_time_ > decoy_->round_trip() + kQueue && !spent_ && !ended_ &&
-         !server_waits() && now - last_progress_ < kFrozen &&
-         origin_ + next_arrival() < now + kDue &&
+  return visitor_ && decoy_->horizon() == UINT64_MAX &&
+         connect_time_ > decoy_->round_trip() + kQueue && !spent_ && !ended_ && !server_waits() &&
+         now - last_progress_ < kFrozen && origin_ + next_arrival() < now + kDue &&
          std::max(origin_, now - next_arrival()) - first_origin_ > kFarBehind;
 }
 

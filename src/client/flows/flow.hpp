@@ -96,7 +96,7 @@ class Flow {
   [[nodiscard]] bool used_token() const { return tag_.ephemeral == crypto::Key{}; }
   [[nodiscard]] bool proved() const { return proved_; }
   // Its SYN met a queue, and its server's records come far behind their time. A flow that a censor
-  // throttles or has frozen is slow too, but meets no queue.
+  // throttles is slow too, but meets no queue. Where flows are known to be broken, none counts.
   [[nodiscard]] bool is_crowded_out(Instant now) const;
   void project(Instant now, Forecast& into) const;
   // For how much longer the relay's records will keep coming with no more than `gap` between them.
