@@ -8,6 +8,19 @@ namespace {
 // A longer one shows a machine that stood still, and us with it.
 constexpr Duration kLongestWait = 40ms;
 
+// How often the recorded program had to wake in a step's gap.
+int wake_ups_in(const Step& step) {
+  // It does not sleep between writes that follow each other more closely.
+  constexpr Duration kShortestSleep = 200us;
+  // A browser that takes longer over a reaction has handed it from thread to thread.
+  constexpr Duration kWorkPerThread = 500us;
+  constexpr int64_t kMostThreads = 6;
+  if (step.after_peer == 0) {
+    return step.gap < kShortestSleep ? 0 : 1;
+  }
+  return static_cast<int>(std::min<int64_t>(1 + step.gap / kWorkPerThread, kMostThreads));
+}
+
 }  // namespace
 
 Pace::Pace(const Profile& profile, Machine machine)
@@ -47,17 +60,17 @@ Duration Pace::draw_wake_up(crypto::Random& random) const {
 }
 
 void Pace::apply(Visit& visit, crypto::Random& random) const {
-  // A program does not sleep between writes that follow each other more closely.
-  constexpr Duration kShortestSleep = 200us;
   for (Step& step : visit.steps.client) {
-    const bool wakes = step.after_peer > 0 || step.gap >= kShortestSleep;
+    const int wake_ups = wake_ups_in(step);
     if (step.gap < kLongGap) {
       step.gap = of(step.gap);
     }
     if (1us * step.busy_gap < kLongGap) {
       step.busy_gap = of(1us * step.busy_gap) / 1us;
     }
-    step.gap += wakes ? draw_wait(random) : 0ns;
+    for (int i = 0; i < wake_ups; ++i) {
+      step.gap += draw_wait(random);
+    }
   }
 }
 

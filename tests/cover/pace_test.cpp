@@ -29,22 +29,32 @@ TEST(Pace, ChangesNothingIfTheRecordingMachineIsUnknown) {
 
 // The slowest recorded hello had waited for 2 ms.
 TEST(Pace, AddsOnlyWhatThisMachinesWaitsHaveOverTheRecordedOnes) {
-  Profile profile = sample_profile({.calls = 9});
+  Profile profile = sample_profile();
   profile.flight_gaps[static_cast<size_t>(Flight::kHello)] = {{400, 500, 2500}};
-  const Visit drawn = draw(profile, {1 << 9});
+  const Visit drawn{.steps = {.client = {{.gap = 1s}, {.after_own = 1, .gap = 20us}}}};
   crypto::Random random(1);
   const auto longest_added = [&](const Quantiles& waits) {
     Duration longest{};
     for (int i = 0; i < 300; ++i) {
       Visit visit = drawn;
       Pace(profile, {.waits = waits}).apply(visit, random);
-      longest = std::max(longest, visit.steps.client[1].gap - drawn.steps.client[1].gap);
+      longest = std::max(longest, visit.steps.client[0].gap - drawn.steps.client[0].gap);
       EXPECT_EQ(visit.steps.client.back(), drawn.steps.client.back()) << "it follows at once";
     }
     return longest;
   };
   EXPECT_EQ(longest_added({{0, 0, 1900}}), 0ms);
   EXPECT_NEAR(longest_added({{0, 0, 5000}}) / 1.0ms, 2.9, 0.1);
+}
+
+TEST(Pace, ALongerReactionWaitsMoreOften) {
+  const Profile profile = sample_profile();
+  Visit visit{
+      .steps = {.client = {{.after_peer = 1, .gap = 100us}, {.after_peer = 2, .gap = 1ms}}}};
+  crypto::Random random(1);
+  Pace(profile, {.waits = {{2000}}}).apply(visit, random);
+  EXPECT_EQ(visit.steps.client[0].gap, 100us + 2ms);
+  EXPECT_EQ(visit.steps.client[1].gap, 1ms + 3 * 2ms);
 }
 
 TEST(OwnTimes, GiveASlowFlightAHighRankAndAllRanksEvenly) {

@@ -26,7 +26,8 @@ cover::Quantiles WaitProbe::read() {
   std::vector samples(latest_.begin(), latest_.end());
   lock.unlock();
   cover::Quantiles waits = cover::Quantiles::of(std::move(samples), kQuantiles);
-  const uint32_t usual = waits.at(UINT16_MAX / 2);
+  // On a machine that is full, even the median has waited.
+  const uint32_t usual = std::min(waits.at(UINT16_MAX / 2), 2 * waits.at(UINT16_MAX / 10));
   for (uint32_t& micros : waits.points) {
     micros -= std::min(micros, usual);
   }
