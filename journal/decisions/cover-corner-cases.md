@@ -149,7 +149,7 @@ A client's gaps under 4 ms, and its time over each handshake flight, were the re
 timing the same, and those gaps are stretched by the ratio. So learn on the machine that ran the browser, or pass `--captured-elsewhere`, which leaves the gaps as they are.
 
 A browser that waits for a core also reads late, and its kernel then acknowledges many segments at once. So at one in three wake-ups for a long record, the client waits as long as a recorded hello took
-over their median, up to 40 ms. A [persona](../../docs/personas.md) with no `read_buffer`, such as libcurl, reads at once.
+over their median, up to 40 ms, or as [this machine's threads wait](../../docs/cover.md#work-and-waits) if that is longer. A [persona](../../docs/personas.md) with no `read_buffer`, such as libcurl, reads at once.
 
 ## Site models
 
