@@ -47,7 +47,7 @@ class User {
   }
 
   Use chat() {
-    return converse(40, 5s, [](Connection& to, auto done) { to.ask(kLine, kLine, done); });
+    return converse(40, 7s, [](Connection& to, auto done) { to.ask(kLine, kLine, done); });
   }
 
   Use idle() {

@@ -18,7 +18,7 @@ struct Costs {
   // A page of kPageMegabytes, and the same with no censor.
   Use page;
   Use direct_page;
-  // The wait for nine answers in ten, and an hour, at a line every 5 s.
+  // The wait for nine answers in ten, and an hour, at a line every 7 s.
   Use chat;
   // The same for the pushes to an idle messenger.
   Use idling;
