@@ -41,7 +41,7 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
     : host_(host),
       most_streams_(options.most_streams),
       decoys_(random),
-      flows_({host, random, *this, own_times_}),
+      flows_({host, random, *this}),
       requests_(std::move(bundle), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, shortage_, rates_, random}, options.scheduler,
                now) {

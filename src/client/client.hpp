@@ -122,7 +122,6 @@ class Client : private Flow::Listener {
   Host& host_;
   size_t most_streams_;
   WorkingSet decoys_;
-  cover::OwnTimes own_times_;
   Flows flows_;
   Streams streams_;
   Sessions sessions_{streams_, decoys_,

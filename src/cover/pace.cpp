@@ -76,9 +76,9 @@ void Pace::apply(Visit& visit, crypto::Random& random) const {
 
 uint16_t OwnTimes::rank_of(Flight flight, Duration taken, crypto::Random& random) {
   constexpr size_t kRemembered = 32;
-  std::deque<Duration>& latest = latest_.at(static_cast<size_t>(flight));
+  std::vector<Duration>& latest = latest_.at(static_cast<size_t>(flight));
   latest.resize(std::min(latest.size(), kRemembered - 1));
-  latest.push_front(taken);
+  latest.insert(latest.begin(), taken);
   const size_t quicker = std::ranges::count_if(latest, [&](Duration each) { return each < taken; });
   const size_t equal = std::ranges::count(latest, taken);
   return ((quicker << 16) + equal * any_rank(random)) / latest.size();

@@ -3,8 +3,6 @@
 // A recorded client's short gap was work and a wait for a core. Work takes longer on a slower
 // machine, and a wait on a busier one, so both are brought to the machine that plays the visit.
 
-#include <deque>
-
 #include "cover/profile.hpp"
 #include "crypto/random.hpp"
 
@@ -49,7 +47,7 @@ class OwnTimes {
   uint16_t rank_of(Flight flight, Duration taken, crypto::Random& random);
 
  private:
-  std::array<std::deque<Duration>, kFlights> latest_;
+  std::array<std::vector<Duration>, kFlights> latest_;
 };
 
 }  // namespace refract::cover

@@ -8,6 +8,7 @@
 #include "client/health/assessment.hpp"
 #include "client/health/ban_watch.hpp"
 #include "config/bundle.hpp"
+#include "cover/pace.hpp"
 #include "tls/persona.hpp"
 #include "tls/ticket.hpp"
 #include "tunnel/horizon.hpp"
@@ -81,6 +82,8 @@ class Decoy {
   // When it last answered a tunnel's flow itself.
   Instant last_plain = Instant::min();
   BanWatch bans;
+  // Apart for each decoy, since their keys and certificates take different work.
+  cover::OwnTimes own_times;
 
  private:
   static constexpr Duration kGuessedRoundTrip = 90ms;

@@ -314,7 +314,7 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
 
 void Flow::hold(cover::Flight flight, Instant cause) {
   const uint16_t rank =
-      context_.own_times.rank_of(flight, context_.host.time_since(cause), context_.random);
+      decoy_->own_times.rank_of(flight, context_.host.time_since(cause), context_.random);
   held_until_ =
       cause + pace_.of(gap_before(*card_.profile, flight, rank)) + pace_.draw_wait(context_.random);
 }

@@ -57,7 +57,6 @@ class Flow {
     Host& host;
     crypto::Random& random;
     Listener& listener;
-    cover::OwnTimes& own_times;
   };
 
   // With no `session` it asks for a new tunnel. `tunnel_id` goes into its offer.
