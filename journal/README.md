@@ -31,7 +31,6 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Cover's corner cases](decisions/cover-corner-cases.md)
 - [Cover: what a flow plays](decisions/cover.md)
 - [Keeping the decoy's socket alive](decisions/live-decoy.md)
-- [WebSockets, and finding a site's long connections](decisions/long-connections.md)
 - [Pools, batches and shares](decisions/shares.md)
 - [Visits from a model of the site](decisions/site-model.md)
 - [Steering visits by the user's need](decisions/steering.md)
@@ -145,7 +144,6 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The `http://` proxy copies answers, and parses only their heads](decisions/http-answers-are-copied.md)
 - [A budget for idling and small talk](decisions/idle-budget.md)
 - [The `http://` proxy kept its connection, and no longer does](decisions/kept-http-connections.md)
-- [Chats and idle connections](decisions/light-use.md)
 - [A network with only NAT64](decisions/nat64.md)
 - [Needs as values, and one place that starts flows](decisions/needs.md)
 - [One exit address for a sitting](decisions/one-exit-address.md)

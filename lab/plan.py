@@ -44,7 +44,7 @@ class Options:
     # See journal/decisions/surveyed-bed.md.
     surveyed: bool = False
     # Adds sites whose connections last, and sends a photo in 7 s, not 70. Off, since they need 200
-    # more packages. Turn it on to work on chats, calls and bulk. See journal/decisions/lasting-bed.md.
+    # more packages. Turn it on for chats, calls and bulk. See journal/decisions/lasting-bed.md.
     lasting: bool = False
     narrow: int = 0  # of the clients, the last so many pass a gate on the way to one decoy only
     skewed: bool = False  # each relay's steady clock is up to a month ahead of the taps'
