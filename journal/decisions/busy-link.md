@@ -59,3 +59,17 @@ A known tell should need no option. Four rules were tried at a share of 0.3.
 | On, 2,352 flows | 68.9 | 60 | 3.6 |
 
 The two overall scores lie within each other's 95% intervals. In the pages model, pages are unchanged. 16 uploads of 5 MB took 8.2 s in place of 6.2 at the median, and 13.5 in place of 9.8 at the 90th percentile, for 7% fewer bytes.
+
+## Winning the rate back
+
+Two designs were tried in the pages model, with 24 uploads of 10 MB. The last column is how often an upload's first three flights met a queue of over 5 ms, which stands for the tell.
+
+| | Mbit/s | Met a queue |
+|---|---|---|
+| The rule as it is | 4.6 | 10% |
+| A share of 0.6; of 1 | 5.3; 6.0 | 16%; 21% |
+| Count only the last 100 KB of what is unanswered; 50 KB; none of it | 4.7; 5.0; 5.4 | 17%; 27%; 40% |
+| No rule | 7.1 | 42% |
+
+Neither is kept. A visit spends its first round trips on its handshake and slow start, so only another that overlaps it can fill the link, and that one then meets its queue.
+A share of 1 wins back over half of the rate for a third of the tell, but the classifier has not scored it.

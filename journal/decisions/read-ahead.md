@@ -56,6 +56,7 @@ In 180 s the five got 48 and 38 MB before, and 29 and 41 after; the links ran la
 
 **A worse result, not traced.** On surveyed sites the five downloads got 23.5 MB in 180 s, beside 28.6 MB for the old programs, whose server had given up all five. Another run got 21.5 MB. The new programs had other changes too.
 The first suspect is the second rule: at 25 KB a second a stream keeps its first 2 MB in sight, and a large backlog makes the client start too many visits, as it did above.
+That was [later confirmed, and mended in the client](crowded-flows.md).
 
 A stream that was once fast and far keeps its large buffers, so a seek after the link has slowed waits behind them.
 
