@@ -6,7 +6,6 @@ namespace refract::cover {
 namespace {
 
 constexpr size_t kCoarseQuantiles = 9;
-constexpr size_t kFineQuantiles = 128;
 
 // Copies the entries of a table that are asked for, and numbers them anew.
 template <typename T>
@@ -102,9 +101,7 @@ Profile excerpt(const Profile& profile, std::span<const Recording* const> record
       coarsen(gaps->after_end);
       coarsen(gaps->between);
     }
-    // Beside a stock these cost nothing, and few would lack the longest and the shortest.
-    made.cookies = Quantiles::of(std::move(made.cookies.points),
-                                 made.stock.shelves.empty() ? kCoarseQuantiles : kFineQuantiles);
+    coarsen(made.cookies);
     coarsen(made.dates);
     return made;
   }
