@@ -17,12 +17,14 @@ constexpr double kTrust = 0.02;
 // A Date takes a byte more or less from one hour to the next.
 constexpr int kDateReach = 2;
 
-// The size of an answer's last record, where the socket has room for it. Zero if that is full.
+// The size of an answer's last record, where the socket has room for it. Zero if that is full,
+// or as short as other browsers' heads and control frames, which no recording need have.
 uint16_t signature_of(const Object& object, Framing framing, uint8_t date) {
+  constexpr uint16_t kShortest = 200;
   std::array<Burst::Fetch, 1> fetch{{{0, object.answer}}};
   fetch[0].answer.head += date;
   const uint16_t content = write_answers(fetch, framing, {}).back().content;
-  return content < tls::kMaxPlaintext ? kRecordFrame + content : 0;
+  return content >= kShortest && content < tls::kMaxPlaintext ? kRecordFrame + content : 0;
 }
 
 // A full socket merges records, and more often those of large answers.
@@ -48,10 +50,10 @@ struct Evidence {
           for (const Turn::Slot& slot : turn.slots) {
             const auto [shelf, object] = by_text.at(scene.parts[slot.part].text);
             const auto own = sizes.find(signature_of(*object, profile.stock.framing, turn.date));
-            Showing& showing = showings[{shelf, size_class(*object)}];
-            ++showing.fetched;
-            if (own != sizes.end() && *own != 0) {
-              ++showing.shown;
+            const bool shows = own != sizes.end() && *own != 0;
+            by_class[{shelf, size_class(*object)}].add(shows);
+            by_object[object].add(shows);
+            if (shows) {
               sizes.erase(own);
             }
           }
@@ -64,12 +66,25 @@ struct Evidence {
   }
 
   struct Showing {
-    double fetched = 1;
-    double shown = 0.8;
+    void add(bool shows) {
+      ++fetched;
+      shown += shows ? 1 : 0;
+    }
+    // Where few were fetched, it stays near what is `usual`.
+    [[nodiscard]] double share(double usual) const { return (shown + 8 * usual) / (fetched + 8); }
+
+    double fetched = 0;
+    double shown = 0;
   };
 
-  // By shelf and size_class(): how often a fetch left its signature.
-  std::map<std::pair<size_t, size_t>, Showing> showings;
+  // How often a fetch of it leaves its signature. One that is asked for early finds more room.
+  double visibility(size_t shelf, const Object& object) {
+    return by_object[&object].share(by_class[{shelf, size_class(object)}].share(0.7));
+  }
+
+  // By shelf and size_class().
+  std::map<std::pair<size_t, size_t>, Showing> by_class;
+  std::map<const Object*, Showing> by_object;
   // How often each size came that was no signature, such as a ticket's.
   std::map<uint16_t, size_t> others;
   std::set<uint8_t> dates;
@@ -97,9 +112,8 @@ std::vector<Suspect> suspects_in(Stock& stock, Evidence& evidence) {
         std::accumulate(objects.begin(), objects.end(), 0.0,
                         [](double sum, const Object& o) { return sum + o.count + 1; });
     for (Object& object : objects) {
-      const auto [fetched, shown] = evidence.showings[{shelf, size_class(object)}];
-      Suspect& suspect =
-          suspects.emplace_back(&object, shelf, (object.count + 1.0) / all, shown / fetched);
+      Suspect& suspect = suspects.emplace_back(&object, shelf, (object.count + 1.0) / all,
+                                               evidence.visibility(shelf, object));
       for (int date = first; date <= last; ++date) {
         const uint16_t size = signature_of(object, stock.framing, date);
         suspect.signatures.push_back(evidence.others[size] < kHabit ? size : 0);
