@@ -65,6 +65,7 @@ type Config struct {
 	DailyCap, IdleBudget uint64
 	Thrift, MostBusy     float64
 	Spacing              time.Duration
+	Ports                uint64
 }
 
 // What C may point to, which Go's own memory is not.
@@ -108,6 +109,7 @@ func (c *Config) settings(memory *allocations, callbacks cgo.Handle) (*C.refract
 		idle_budget:   C.uint64_t(c.IdleBudget),
 		thrift:        C.double(c.Thrift),
 		most_busy:     C.double(c.MostBusy),
+		ports:         C.uint64_t(c.Ports),
 		// Rounded up, since zero stands for the default.
 		spacing_ms: C.uint64_t((c.Spacing + time.Millisecond - 1) / time.Millisecond),
 	}

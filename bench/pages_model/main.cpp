@@ -65,6 +65,7 @@ User::Lines act(User user, const json& task) {
 json run(const json& task) {
   client::Scheduler scheduler;
   scheduler.thrift = task.value("thrift", scheduler.thrift);
+  scheduler.ports = task.value("ports", scheduler.ports);
   if (task.contains("most_busy")) {
     scheduler.most_busy = task["most_busy"].get<float>();
   }
@@ -82,6 +83,10 @@ json run(const json& task) {
   if (!task.value("newcomer", false)) {
     world.run(11s);
     rest();
+  }
+  if (task.contains("queue_ms")) {
+    world.up.queue = world.down.queue = milliseconds(task["queue_ms"]);
+    world.up.queues_all = true;
   }
   world.up.bytes = world.down.bytes = 0;
   for (Site& site : world.sites) {

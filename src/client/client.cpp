@@ -66,6 +66,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     flow->handle_failure(now);
   }
   flows_.link.up.carried(flow->sent() - sent, now);
+  flows_.uplink.sent(flow->sent() - sent, now);
   spend(socket, flow->sent() - sent);
   if (flow->session()) {
     flow->session()->confirm_greeting();
@@ -139,7 +140,10 @@ void Client::handle_answer(Instant now) {
 }
 
 void Client::handle_connected(SocketId socket, Instant now) {
-  with_flow(socket, now, [&](Flow& flow) { flow.handle_connected(now); });
+  with_flow(socket, now, [&](Flow& flow) {
+    flow.handle_connected(now);
+    flows_.uplink.connected(flow.decoy().id(), now - flow.started(), now);
+  });
 }
 
 size_t Client::read_size(SocketId socket) const {
@@ -159,6 +163,7 @@ Duration Client::draw_wake_up(SocketId socket) {
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   flows_.link.down.carried(bytes.size(), now);
+  flows_.uplink.received(bytes.size(), now);
   rates_.carried(socket, bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
     spend(socket, bytes.size());

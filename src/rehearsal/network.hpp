@@ -35,6 +35,9 @@ struct Link {
   double bits_per_second = 50e6;
   double loss = 0;
   Duration queue = 100ms;
+  // SYNs and ACKs wait in the queue too, which shows a throttled uplink. Off, since the planner was
+  // fitted without. See journal/decisions/own-line.md.
+  bool queues_all = false;
   Instant free_at{};
   uint64_t bytes = 0;
   // Otherwise a lost packet's repeat takes none of the link's time, so an overloaded link carries
@@ -53,6 +56,17 @@ struct Link {
     return free_at = std::max(free_at, now) + time_for(size);
   }
 };
+
+// How long a packet without data waits. One that finds the queue full counts as late, and not as
+// lost, since the next acknowledges as much.
+inline Duration carry_bare(Link& link, size_t size, Instant now) {
+  link.bytes += size;
+  if (link.queues_all && link.free_at <= now + link.queue) {
+    link.free_at = std::max(link.free_at, now) +
+                   std::chrono::round<Duration>(1s * (size * 8.0 / link.bits_per_second));
+  }
+  return link.queues_all ? link.free_at - now : 0ns;
+}
 
 // One direction of a connection. An empty delivery is its end.
 class Pipe : public std::enable_shared_from_this<Pipe> {
@@ -119,13 +133,13 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
     const Instant arrival =
         (left ? *left : std::max(now, link_.free_at) + round_trip_ * 3 / 2) + round_trip_ / 2;
     link_.bytes += left ? 0 : segment.size() + kHeaders;
-    back_.bytes += kHeaders * 2 / 3;
+    const Duration ack_waits = carry_bare(back_, kHeaders * 2 / 3, now);
     last_arrival_ = std::max(last_arrival_, arrival);
     ++in_flight_;
     agenda_.at(last_arrival_, [self = shared_from_this(), segment = std::move(segment)] {
       self->deliver(segment);
     });
-    agenda_.at((left ? arrival : now + round_trip_ / 2) + round_trip_ / 2,
+    agenda_.at((left ? arrival : now + round_trip_ / 2) + round_trip_ / 2 + ack_waits,
                [self = shared_from_this(), lost = !left, now] { self->acknowledged(lost, now); });
   }
 

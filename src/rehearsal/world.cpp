@@ -255,8 +255,10 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
       }
     });
   };
-  agenda.at(std::max({now(), down.free_at, sites[site].loses_syns_until}) + sites[site].round_trip,
-            [this, socket] { client_->handle_connected(socket, now()); });
+  agenda.at(
+      std::max({now() + carry_bare(up, 0, now()), down.free_at, sites[site].loses_syns_until}) +
+          sites[site].round_trip,
+      [this, socket] { client_->handle_connected(socket, now()); });
 }
 
 bool World::send(SocketId socket, ByteView bytes) {

@@ -268,7 +268,7 @@ def test_dialled_streams_end_as_they_do_directly(lab, library, tmp_path):
     api = ctypes.CDLL(str(library))
     api.refract_start.restype = ctypes.c_void_p
     state, bundle, publisher = arguments(lab, tmp_path)
-    settings = (ctypes.c_char_p * 21)(21 * 8, bytes(state), bundle.read_bytes(), publisher.encode())
+    settings = (ctypes.c_char_p * 22)(22 * 8, bytes(state), bundle.read_bytes(), publisher.encode())
 
     def dial():
         with site(lab) as listener, lab.inside("client0"):
@@ -282,6 +282,7 @@ def test_dialled_streams_end_as_they_do_directly(lab, library, tmp_path):
                if story.stayer_reads in ("at once", "slowly")]
     with lab.inside("client0"):
         client = ctypes.c_void_p(api.refract_start(settings, None))
+    assert client
     try:
         links = [(story, ends) for story in stories for ends in (connect(lab, None), dial())]
         with ThreadPoolExecutor(2 * len(links)) as pool:

@@ -123,6 +123,7 @@ TEST_F(Library, BadSettingsAreNamedAndNothingIsStored) {
       {[](auto& s) { s.thrift = NAN; }, "thrift"},
       {[](auto& s) { s.most_busy = -1; }, "most_busy"},
       {[](auto& s) { s.idle_budget = 100; }, "idle_budget"},
+      {[](auto& s) { s.ports = 1; }, "ports"},
       {[](auto& s) { s.spacing_ms = 2001; }, "spacing_ms"}};
   for (const auto& [spoil, cause] : cases) {
     refract_settings spoiled = settings_;
@@ -170,7 +171,8 @@ TEST_F(Library, NoFieldHasMoved) {
       offsetof(S, tun),          offsetof(S, listen),        offsetof(S, password),
       offsetof(S, direct_rules), offsetof(S, direct_listen), offsetof(S, sources),
       offsetof(S, flow_log),     offsetof(S, daily_cap),     offsetof(S, idle_budget),
-      offsetof(S, thrift),       offsetof(S, most_busy),     offsetof(S, spacing_ms)};
+      offsetof(S, thrift),       offsetof(S, most_busy),     offsetof(S, spacing_ms),
+      offsetof(S, ports)};
   for (size_t index = 0; index < places.size(); ++index) {
     EXPECT_EQ(places[index], 8 * index);
   }

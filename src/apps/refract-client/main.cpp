@@ -85,6 +85,12 @@ int main(int argc, char** argv) {
          "The least time between two visits' starts. Higher hides bursts, and slows pages [3]")
       ->check(within(refract::io::kSpacingLimits))
       ->type_name("MILLISECONDS");
+  app.add_option(
+         "--ports", settings.ports,
+         "How many connections the network's NAT allows in two minutes. Long downloads keep "
+         "within that, and are faster with more [512]")
+      ->check(within(refract::io::kPortsLimits))
+      ->type_name("NUMBER");
   // At 0.3 the classifier scored 68.2% against 71.8%. Off, since the median page then took 7 to 30%
   // longer. Set it at high risk. See journal/decisions/busy-link.md.
   app.add_option("--most-busy", settings.most_busy,

@@ -4,6 +4,7 @@
 
 #include "client/flows/flow.hpp"
 #include "client/planning/link_meter.hpp"
+#include "client/planning/uplink_watch.hpp"
 
 namespace refract::client {
 
@@ -73,6 +74,7 @@ class Flows {
   [[nodiscard]] bool is_busy(const Decoy& decoy) const;
 
   LinkMeters link;
+  UplinkWatch uplink;
 
  private:
   crypto::Tag tag_for(const IpAddress& address, Session* session, crypto::Home home, Instant now);

@@ -150,7 +150,8 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
   const auto saving = [&](const Card& card) {
     Forecast with = supply;
     with.add(card.forecast);
-    return before - expected_wait(demand, with, later);
+    const float cover = std::max(card.timeline.sent_bytes() - demand.up, 0.0F);
+    return before - expected_wait(demand, with, later) - prices.upward * cover;
   };
   const auto price = [&](float bytes) {
     return prices.thrift * charged_bytes(demand, bytes, prices) / kMegabyte;

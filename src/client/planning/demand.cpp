@@ -409,6 +409,7 @@ void DemandModel::expect_bulk(Demand& demand, Instant now) const {
     demand.link_up *= kUploadExcess;
     spread(guessed.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
   } else {
+    demand.is_download = burst_.down > 4 * burst_.up;
     demand.link_down *= kDownloadExcess;
     spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
   }

@@ -47,6 +47,8 @@ struct Demand {
   // How many short exchanges the user will probably wait for in each bin.
   Series exchanges{};
   Worth worth = kUsualWorth;
+  // A transfer that needs little room upward.
+  bool is_download = false;
   // How much less than usual a second of waiting matters.
   float patience = 1;
   // What a byte that is still waiting after the last bin will cost on the wire.

@@ -3,18 +3,54 @@
 #include "wire/invariant.hpp"
 
 namespace refract::client {
+namespace {
+
+// With the budget of ports used up, a download's flow costs as much as this many bytes more. That
+// is no less later, so a byte that is left to a later visit may then cost so many.
+constexpr float kLastPort = 3e6;
+constexpr float kMostWireWithoutPorts = 400;
+
+// One such visit would hold up a whole page, whatever it was chosen for.
+void pass_over_clogging(Need& need, float seconds_per_byte) {
+  constexpr float kLongestClog = 3;
+  const auto* carry = std::get_if<goal::Carry>(&need.goal);
+  const float useful = carry != nullptr ? carry->demand.up : 0;
+  const auto clogs = [&](const auto& decoy) {
+    const float sent =
+        decoy->deck().mean([](const Card& card) { return card.timeline.sent_bytes(); });
+    return (sent - useful) * seconds_per_byte > kLongestClog;
+  };
+  if (std::ranges::any_of(need.decoys,
+                          [&](const auto& each) { return each->works() && !clogs(each); })) {
+    std::erase_if(need.decoys, clogs);
+  }
+}
+
+}  // namespace
 
 Dispatcher::Dispatcher(Flows& flows, const Scheduler& settings)
     : flows_(flows),
       settings_(settings),
       idle_budget_(settings.idle_budget, 90s),
-      search_budget_(settings.idle_budget / 2, 1h) {}
+      search_budget_(settings.idle_budget / 2, 1h),
+      ports_(settings.ports) {}
 
 std::optional<Pick> Dispatcher::choose(Need need, Instant now) const {
   if (need.payment == Payment::kIdle) {
     need.decoys = affordable(std::move(need.decoys), now);
   }
-  auto pick = client::choose(need.goal, need.decoys, prices());
+  Prices asked = prices();
+  asked.upward = flows_.uplink.seconds_per_byte(now);
+  pass_over_clogging(need, asked.upward);
+  if (need.payment == Payment::kPorts) {
+    if (!ports_.allows(now)) {
+      return std::nullopt;
+    }
+    const float used = ports_.used(now);
+    asked.flow_bytes += used * kLastPort;
+    std::get<goal::Carry>(need.goal).demand.most_wire_per_useful = used * kMostWireWithoutPorts;
+  }
+  auto pick = client::choose(need.goal, need.decoys, asked);
   if (!pick) {
     return std::nullopt;
   }
@@ -34,7 +70,9 @@ std::optional<float> Dispatcher::start(const Pick& pick, const std::shared_ptr<S
   }
   invariant(decoy.deck().may_play(decoy.deck().strata()[pick.stratum]),
             "a decoy's visits keep their distribution");
-  if (pick.payment != Payment::kFree && pick.payment != Payment::kSearch) {
+  if (pick.payment == Payment::kPorts) {
+    ports_.spend(now);
+  } else if (pick.payment != Payment::kFree && pick.payment != Payment::kSearch) {
     idle_budget_.spend(pick.bytes(), now);
   }
   Card card = opening.plays_starter ? decoy.starter_card() : decoy.play(pick.stratum);
@@ -64,6 +102,7 @@ bool Dispatcher::handle_ban(Instant now) {
 
 void Dispatcher::handle_network_change() {
   search_budget_.forgive();
+  flows_.uplink = {};
   last_ban_ = Instant::min();
   avoids_bursts_until_ = {};
 }

@@ -3,6 +3,7 @@
 #include "client/flows/flows.hpp"
 #include "client/planning/chooser.hpp"
 #include "client/planning/idle_budget.hpp"
+#include "client/planning/port_budget.hpp"
 
 namespace refract::client {
 
@@ -51,6 +52,7 @@ class Dispatcher {
   IdleBudget idle_budget_;
   // Half of an hour's budget may be spent at once.
   IdleBudget search_budget_;
+  PortBudget ports_;
   Instant last_ban_ = Instant::min();
   Instant avoids_bursts_until_{};
 };

@@ -159,6 +159,10 @@ float Timeline::room(Side sender, Duration until) const {
   return sum;
 }
 
+float Timeline::sent_bytes() const {
+  return kHandshakeBytes / 2 + (slots_.client.empty() ? 0 : slots_.client.back().end);
+}
+
 Duration Timeline::steady_until(size_t position, Duration gap) const {
   const std::vector<Slot>& slots = slots_.server;
   Duration last =

@@ -63,6 +63,8 @@ class Timeline {
   [[nodiscard]] float room(cover::Side sender, Duration until = Duration::max()) const;
   // The part of the client's that lies in its first cookie. A tunnel's first flow cannot use that.
   [[nodiscard]] float cookie_room() const { return cookie_room_; }
+  // About what the client sends, without its acknowledgements.
+  [[nodiscard]] float sent_bytes() const;
   // About what the whole connection puts on the wire.
   [[nodiscard]] float wire_bytes() const { return wire_bytes_; }
 

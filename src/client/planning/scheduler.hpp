@@ -26,6 +26,8 @@ struct Scheduler {
   float idle_budget = 100e6;
   // In place of the learned one, for the tool that fits it.
   const PageForecaster* page_forecaster = nullptr;
+  // How many the user's NAT gives in two minutes. Downloads keep within that.
+  unsigned ports = 512;
 };
 
 }  // namespace refract::client

@@ -270,8 +270,8 @@ std::optional<Pick> TunnelPlanner::carry_streams(const Turn& turn) {
 std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
   const Instant now = turn.now;
   const Session& session = *session_;
-  const auto choose = [&](Goal goal, Decoys decoys) {
-    return dispatcher_.choose({std::move(goal), std::move(decoys), turn.payment()}, now);
+  const auto choose = [&](const Goal& goal, Decoys decoys) {
+    return dispatcher_.choose({goal, std::move(decoys), turn.payment()}, now);
   };
   if (now - kLongestDebt > owing_) {
     owing_ = now;
@@ -314,6 +314,9 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     if (auto pick = choose(lack, turn.decoys); pick || (lack.up <= 0 && lack.down <= 0)) {
       return pick;
     }
+  }
+  if (carry.demand.is_download && !turn.can_wait) {
+    return dispatcher_.choose({carry, turn.decoys, Payment::kPorts}, now);
   }
   // One upload waits for another, unless every visit waits for the link anyway.
   if (auto pick = choose(carry, turn.decoys);

@@ -138,6 +138,7 @@ typedef struct refract_settings {
   double thrift;
   double most_busy;
   uint64_t spacing_ms;
+  uint64_t ports;
 } refract_settings;
 
 typedef struct refract_client refract_client;

@@ -46,7 +46,7 @@ int32_t state_of(Status status) {
 
 // An older program's structure is shorter, and a newer one's is longer.
 refract_settings of_this_version(const refract_settings* given) {
-  constexpr size_t kFirstSize = offsetof(refract_settings, spacing_ms) + sizeof(uint64_t);
+  constexpr size_t kFirstSize = offsetof(refract_settings, ports) + sizeof(uint64_t);
   constexpr size_t kLargestSize = 4096;
   if (given == nullptr || given->size < kFirstSize || given->size > kLargestSize) {
     throw Error("the settings' size must be sizeof(refract_settings)");
@@ -87,6 +87,9 @@ client::Scheduler scheduler_of(const refract_settings& given) {
   }
   if (is_set("spacing_ms", given.spacing_ms, kSpacingLimits)) {
     scheduler.spacing = std::chrono::milliseconds(given.spacing_ms);
+  }
+  if (is_set("ports", given.ports, kPortsLimits)) {
+    scheduler.ports = given.ports;
   }
   return scheduler;
 }

@@ -16,6 +16,7 @@ inline constexpr Limits kThriftLimits{0.01, 100};
 inline constexpr Limits kMostBusyLimits{0.01, 10};
 inline constexpr Limits kIdleBudgetLimits{10e6, 1e12};
 inline constexpr Limits kSpacingLimits{3, 2000};
+inline constexpr Limits kPortsLimits{128, 65535};
 // SOCKS5 can carry no more.
 inline constexpr size_t kShortestPassword = 8, kLongestPassword = 255;
 

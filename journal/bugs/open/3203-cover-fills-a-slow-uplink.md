@@ -1,9 +1,0 @@
-# Bug 3203: cover fills a slow uplink (open)
-
-**Found by** a tester (a model) of 5b999a08.
-
-**How it shows.** On an uplink of 300 kbit/s, cover fills it, and pages take 11 s where direct ones take 2.8.
-
-**Cause.** By reading: the uplink is guessed at 1.2 MB/s, and a visit's upward cover is not priced as delay.
-
-**Tried.** Nothing yet. **Test.** None yet.
