@@ -36,7 +36,7 @@ import (
 type Config struct {
 	// Where the client keeps its bundle and what it has learned. It serves one client at a time.
 	StateDir string
-	// The text of a bundle, or a message that holds one. Empty for the one that was last given.
+	// A bundle, an invitation's link, or a message that holds one. Empty for the last that was given.
 	Bundle string
 	// The fingerprint that the bundle's publisher must have. The first bundle pins its publisher,
 	// and needs this or ConfirmPublisher.

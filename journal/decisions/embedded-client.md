@@ -21,7 +21,15 @@ The rules for how a stream ends took many bugs to get right ([final-errors.md](f
 The library speaks SOCKS5 on the pair for the program. So the dial has no state in the client, giving up is a `close`, and Go waits in its own poller. The price is SOCKS's coarse causes: an unknown name and a silent host share a code, as do the cap and a full relay.
 `SO_RCVLOWAT` keeps the socket unreadable until both of the proxy's replies are there.
 
-TIMING
+A dial is no faster or slower than the SOCKS port, as the shared code would have it. Two clients took turns in one lab, on a link of 50 Mbit/s and two cores of a busy machine, four rounds each:
+
+| | Dialled | SOCKS port of `refract-client` |
+|---|---|---|
+| A refusal that needs no network, median of 300 | 87, 143, 73, 206 µs | 120, 155, 76, 232 µs |
+| A new stream that fetches 1 KB, median of 7 | 0.24, 0.23, 0.30, 0.29 s | 0.21, 0.23, 0.26, 0.30 s |
+| 20 MB | 5.1, 4.6, 5.0, 4.7 s | 4.7, 4.8, 4.9, 4.8 s |
+
+A start took 29 ms. The same trial played a `VpnService`: a TUN device had the default route, and only sockets that `protect` had marked passed it. curl loaded a page through the device, also after a restart on the same descriptor.
 
 ## The interface
 

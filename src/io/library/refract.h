@@ -95,7 +95,8 @@ typedef struct refract_settings {
 
   /* Where the client keeps its bundle and what it has learned. It is made if need be. */
   const char* state_folder;
-  /* The text of a bundle, or a message that holds one. NULL for the one that was last given. */
+  /* A bundle, an invitation's link, or a message that holds one. NULL for the last that was given.
+   */
   const char* bundle;
   /* The fingerprint that the bundle's publisher must have. The first bundle pins its publisher,
    * and needs this or confirm_publisher. */
