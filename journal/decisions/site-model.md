@@ -139,3 +139,5 @@ Record lengths alone, remixed from batches of 128 (`app`: 125), with one seed. I
 - **The target at 30 flows for each recording is missed, and no design without counts can meet it.** The strongest feature is `repetition.server_length`: the censor learns which objects a small sample lacks. Counts need a site's own log.
 - **Most real sites gain nothing from the redraw of objects.** Their pages have objects of their own, where the model gained only 1.5 to 4.6 points on `docs`. The learner leaves those to the remix.
 - Smoothing was not scored alone.
+
+The counts were [built later](counts.md), inside recorded scenes too.
