@@ -512,6 +512,12 @@ void survey(const io::FleetFiles& files, Options options) {
                                                       (options.pause + 1) *
                                                       static_cast<double>(options.visits + 20)) /
                        60));
+  if (examiner.persona.name == "chromium") {
+    // Visits stay side by side, and mostly for less than the longest time.
+    constexpr double kVisitsInAStay = 15;
+    fmt::print("One whose pages keep talking to it takes up to {:.0f} min more.\n",
+               std::ceil(options.longest_stay() * (static_cast<double>(options.visits) / kVisitsInAStay + 1) / 60));
+  }
   std::fflush(stdout);
   run_all(files, jobs, examiner, options, by_name);
   add_embedded(files, jobs, examiner, options);

@@ -163,9 +163,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
   habits.pause = pause_of(options);
-  constexpr int kPausesInAStay = 150;
-  habits.longest_stay = options.stay > 0 ? std::chrono::duration_cast<Duration>(options.stay * 1s)
-                                         : kPausesInAStay * habits.pause;
+  habits.longest_stay = std::chrono::duration_cast<Duration>(options.longest_stay() * 1s);
   habits.opted_out = [&] { return examiner.opted_out(); };
   // Spares the site the visits that would show it.
   if (site.persona.is_curl() && habits.cookies.size() < cover::kOfferRoom) {

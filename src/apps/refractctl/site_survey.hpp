@@ -30,6 +30,8 @@ struct SurveyOptions {
   Consent consent;
   // In seconds. Zero: 150 pauses.
   double stay = 0;
+
+  [[nodiscard]] double longest_stay() const { return stay > 0 ? stay : 150 * pause; }
 };
 
 // How a site is surveyed, and what it was like when it was last learned.
