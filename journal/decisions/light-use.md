@@ -9,7 +9,7 @@ Subject: The client and the tunnel
 - **Room was kept ready.** A light visit started every 700 ms so that a line would find room: ten visits for each line.
 - **The relay was heard every 2 s**, however long the connection had been silent.
 - **A minute after its start Chromium looks for updates.** That stream, to an unknown host, is taken for a page, and drew about 45 visits before it had written a byte. Two minutes of measuring, scaled to an hour, made most of the 143. This is not mended.
-- **The stand-in's flows are too cheap.** A real visit to `gallery` takes 8.2 KB and the model's 6.3, for want of a certificate chain and of bare packets. `decoy cost` now adds that.
+- **The stand-in's flows are too cheap.** A real visit to `gallery` takes 8.2 KB and the model's 6.3, for want of a certificate chain and of bare packets. `decoy cost` now adds that. It says 6.2 MB an hour for idling, where 5.6 were measured, and 19.6 for a chat, against 17 and 18 once the browser has settled.
 
 ## Options
 
@@ -33,15 +33,16 @@ The 4.6 s is what the promise leaves: a stream has its error within 5 s of its r
 
 ## In the lab
 
-`./run bench messaging`, with two users of each kind on four busy cores, run once on fresh seeds. Both users' figures are given. The first column is 140 s long, and the others 420 s.
+`./run bench messaging`, with two users of each kind on four busy cores, run once on fresh seeds. Both users' figures are given. Chats and silences last 420 s. Over 140 s the old client's chat came to 111 and 207 MB an hour, and the new one's to 81 and 86.
+The later columns also have the learned forecast of pages, which the first lacks.
 
 | | Ten sites, before | Ten sites | With the lasting sites | Targets |
 |---|---|---|---|---|
-| Chat, MB an hour | 111, 207 | 30, 39 | **75, 99** | 50; 15 |
-| The same, in the second half | | 17, 18 | **15.1, 16.7** | |
+| Chat, MB an hour | 62, 70 | 30, 39 | **75, 99** | 50; 15 |
+| The same, in the second half | 44, 45 | 17, 18 | **15.1, 16.7** | |
 | Answers within 2 s | 100% | 100% | 100% | 95% |
-| Idle, MB an hour | 17, 19 | 5.6, 5.7 | **5.5, 5.9** | 6; 3 |
-| Idle, flows a second | 0.39, 0.44 | 0.200, **0.202** | **0.20, 0.21** | 0.2; 0.05 |
+| Idle, MB an hour | 14.4, 14.8 | 5.6, 5.7 | **5.5, 5.9** | 6; 3 |
+| Idle, flows a second | 0.48, 0.49 | 0.200, **0.202** | **0.20, 0.21** | 0.2; 0.05 |
 | Sending 3 MB, seconds | 62, 71 | **68, 73** | 5.8, 8.1 | 61; 12 |
 | Sending 3 MB, MB | 45, 46 | 31, **39** | 5.8, 6.7 | 38; 9 |
 | Call, MB an hour | 1,242, 1,300 | **1,244, 1,301** | **1,258, 1,547** | 1,100; 400 |

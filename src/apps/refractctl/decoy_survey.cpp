@@ -516,7 +516,8 @@ void survey(const io::FleetFiles& files, Options options) {
     // Visits stay side by side, and mostly for less than the longest time.
     constexpr double kVisitsInAStay = 15;
     fmt::print("One whose pages keep talking to it takes up to {:.0f} min more.\n",
-               std::ceil(options.longest_stay() * (static_cast<double>(options.visits) / kVisitsInAStay + 1) / 60));
+               std::ceil(options.longest_stay() *
+                         (static_cast<double>(options.visits) / kVisitsInAStay + 1) / 60));
   }
   std::fflush(stdout);
   run_all(files, jobs, examiner, options, by_name);
