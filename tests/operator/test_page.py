@@ -142,6 +142,10 @@ def test_nothing_connects_or_changes_the_publisher_unasked(desktop, tmp_path):
             assert post(url, "status")["status"]["state"] == "off"
             assert not (desktop.state / "given.bundle").exists()
             await tab.click(SAY["accept"])
+            await tab.value("""new Promise(done => {
+                const real = fetch;
+                fetch = () => { fetch = real; done(); throw Error('the network changed'); };
+            })""")
             await tab.click(SAY["disconnect"])
             await tab.sees(SAY["state_off"])
             before = contents(desktop.state)

@@ -8,7 +8,7 @@ const moods = {
   off: 'plain', gone: 'plain', wiped: 'plain',
 };
 
-let state = {};
+let state = {state: 'off'};
 // What the pasted text holds, or what is wrong with it.
 let offer = null;
 let failure = null;
@@ -63,7 +63,7 @@ function render() {
   write($('proxy'), state.proxy ?? '');
   write($('publisher'), state.publisher ?? '');
 
-  const error = failure ?? (state.has_no_browser ? {error: 'no_browser'} : null);
+  const error = hasEnded() ? null : failure ?? (state.has_no_browser ? {error: 'no_browser'} : null);
   write($('error-words'), error ? say(`error_${error.error}`) : '');
   write($('error-detail'), error?.detail ?? '');
   show({
@@ -77,16 +77,19 @@ function render() {
 
 // One at a time, so that no earlier answer overtakes a later one.
 let lastCall = Promise.resolve();
+// A browser cuts its requests when the network changes, so one miss does not show an end.
+let misses = 0;
 function call(action, body = {}) {
   return lastCall = lastCall.then(async () => {
     if (hasEnded()) return {};
     try {
       const answer = await (await fetch(action, {method: 'POST', body: JSON.stringify(body)})).json();
       state = answer.status;
+      misses = 0;
       return answer;
-    } catch {
-      state = {state: 'gone'};
-      return {};
+    } catch (error) {
+      if (++misses >= 4) state = {state: 'gone'};
+      return {error: 'other', detail: String(error)};
     }
   });
 }
