@@ -49,6 +49,8 @@ def main() -> int:
         arguments.error(f"{args.record} has no such load")
     for way, load in sorted(loads, key=lambda each: (each[1]["page"], each[1]["browser"])):
         print(_summary(way, load))
+        for request in load.get("seen", []):
+            print(" ", request)
         if args.page and load["ok"]:
             for request in sorted(load["requests"], key=lambda each: int(each["asked"])):
                 print(_bar(request, 1e3 * load["seconds"] + 1))

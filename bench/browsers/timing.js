@@ -26,5 +26,6 @@ async expected => {
     requests: entries.map(entry => ({
       url: entry.name, asked: entry.startTime, dialled: entry.connectStart,
       connected: entry.connectEnd, sent: entry.requestStart, first: entry.responseStart,
-      ended: entry.responseEnd, cached: !entry.transferSize, bytes: entry.encodedBodySize}))});
+      ended: entry.responseEnd, cached: !entry.transferSize, bytes: entry.encodedBodySize,
+      status: entry.responseStatus}))});
 }

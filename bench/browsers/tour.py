@@ -61,7 +61,9 @@ async def _load(browser: Browser, folder: Path, site: Site, page: Page) -> Line:
     except (LabError, TimeoutError) as error:
         return {"ok": False, "error": repr(error)}
     if found := flaw(folder, site, page, timing):
-        return {"ok": False, "error": found}
+        # An image that fails does so silently, so only its request tells that from a cache's miss.
+        return {"ok": False, "error": found, "seen": [
+            request for request in timing["requests"] if found.startswith(f"{request['url']} ")]}
     requests = [_kept(request, path) for request in timing["requests"]
                 if (path := origin.file_of(folder, site, request["url"]))]
     return {"ok": True, "bytes_down": sum(request["bytes"] for request in requests), "bytes_up": 0,
