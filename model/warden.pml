@@ -43,9 +43,10 @@ end:
       warden[t] = STANDING_IN;
       has_word[t] = !with(EACH_FLOW)
     }
+  :: d_step { warden[t] == STANDING_IN && !doubted[t] -> doubted[t] = true }
   :: d_step {
       /* To the relay this is the answer of a tap that is not the gate. Nothing is stored. */
-      stands_in(t) && watch_sent && may_yet_claim &&
+      stands_in(t) && (doubted[t] || !with(TOLD_FIRST)) && watch_sent && may_yet_claim &&
       (!taps[t].saw_syn_ack || !with(BEGAN_LATER)) ->
       watch_answer[t] = (finished || (spread_is_over && with(WATCH_SPREAD)) -> LATE : EARLY);
       gate_answer[t] = false;
@@ -57,6 +58,7 @@ end:
       /* Usually once it has caught up, but sooner if the link is needed. */
       warden[t] == RECALLING ->
       warden[t] = IN_USE;
+      doubted[t] = false;
       open_sent[t] = may_yet_claim;
       held[t] = held[t] && open_sent[t]
     }
@@ -66,7 +68,8 @@ end:
       /* The warden restarts. It has no disk. */
       (warden[t] == STANDING_IN || warden[t] == RECALLING) &&
       (may_yet_claim || !with(READS_ROUTER)) ->
-      warden[t] = (with(READS_ROUTER) -> CLOSING : IN_USE)
+      warden[t] = (with(READS_ROUTER) -> CLOSING : IN_USE);
+      doubted[t] = doubted[t] && with(READS_ROUTER)
     }
   :: atomic {
       /* The carrier takes the link back, at any time. Its other links may have failed. */
@@ -75,7 +78,9 @@ end:
       open_sent[t] = false;
       exposed[t] = stood_in[t];
       if
-      :: with(ENDS_ANSWERS) -> warden[t] = (with(OWNS_UP) -> TAKEN_BACK : IN_USE)
+      :: with(ENDS_ANSWERS) ->
+        warden[t] = (with(OWNS_UP) -> TAKEN_BACK : IN_USE);
+        doubted[t] = doubted[t] && with(OWNS_UP)
       :: else
       fi;
       if
@@ -83,7 +88,7 @@ end:
       :: skip
       fi
     }
-  :: d_step { warden[t] == TAKEN_BACK -> recall(t); warden[t] = IN_USE }
+  :: d_step { warden[t] == TAKEN_BACK -> recall(t); warden[t] = IN_USE; doubted[t] = false }
   od
 }
 

@@ -14,6 +14,7 @@
 #define ENDS_ANSWERS 311 /* the carrier stops the warden before it takes a link back */
 #define OWNS_UP 312      /* and calls that link taken back, not open, until its tap is recalled */
 #define NOT_HIDDEN 313   /* clause: until then it is untapped for the flows that its tap missed */
+#define TOLD_FIRST 314   /* it answers only once the relays, which vouch in its place, doubt the tap */
 
 #include "switch.pml"
 
@@ -35,11 +36,12 @@ byte warden[TAPS];
 bool held[TAPS];      /* the router has no route over this link */
 bool open_sent[TAPS]; /* an order that may take effect at any time */
 bool has_word[TAPS];  /* a relay has kept an answer */
+bool doubted[TAPS];   /* neither the warden nor half of the relays vouch for the tap */
 bool stood_in[TAPS];  /* for this flow, and the tap has not been recalled since */
 bool exposed[TAPS];   /* the link was taken back in that state */
 
 #define carries(t) (!held[t])
-#define is_vouched(t) (warden[t] == IN_USE || !with(VOUCHED))
+#define is_vouched(t) (!doubted[t] || !with(VOUCHED))
 #define waits_for(t) (warden[t] == IN_USE || with(RECALL_WAITS))
 #define is_untapped(t) (exposed[t] && taps[t].phase == NONE && with(NOT_HIDDEN))
 

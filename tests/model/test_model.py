@@ -15,7 +15,8 @@ MODELS = {
 }
 # The bounds within which each of the warden's safeguards is first missed, if not the least.
 WARDENS_BOUNDS = {"VOUCHED": ["-DLOSSES=1"], "READS_ROUTER": ["-DLOSSES=1"],
-                  "OWNS_UP": ["-DLOSSES=1"], "SPARE": ["-DLOSSES=0", "-DLINKS=7"]}
+                  "OWNS_UP": ["-DLOSSES=1"], "TOLD_FIRST": ["-DLOSSES=1"],
+                  "SPARE": ["-DLOSSES=0", "-DLINKS=7"]}
 
 
 def safeguards(model: str) -> dict[str, str]:
