@@ -89,7 +89,7 @@ model() { $python -m pytest -q -n $(((cores + 2) / 3)) tests/model; }
 
 # Debian 12's two, and the one whose verifier has counted most.
 kernels() {
-  REFRACT_GUIDED='' build release tap_test
+  REFRACT_GUIDED='' build release tap_test refractctl refract-tap refract-relay
   xargs -n 1 -P "$cores" tests/tap/on_kernel.sh <<<'6.1 6.12 6.18'
 }
 

@@ -53,7 +53,16 @@ io::Devices make_sealed_devices() {
     for name in west east back; do
       ip link add $name mtu 3400 up type veth peer name $name-far mtu 3400
       ip link set $name-far up
-    done)";
+    done
+    # The backplane's port is then a bond whose first way has failed.
+    [ -n "$BONDED" ] || exit 0
+    ip link set back down
+    ip link set back name second
+    ip link add first mtu 3400 type veth peer name first-far mtu 3400
+    ip link add back mtu 3400 up type bond mode active-backup miimon 20
+    ip link set first master back
+    ip link set second master back
+    until grep -q 'Active Slave: second' /proc/self/net/bonding/back; do sleep 0.1; done)";
   if (std::system(script) != 0) {
     throw Error("cannot make the veths");
   }

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Runs the data path's tests on another kernel, whose verifier may refuse what this one's accepts.
+# Its backplane port is a bond there, and second_way.sh follows.
 # Usage: tests/tap/on_kernel.sh SERIES [FILTER], such as 6.12 'Verifier.*'.
 set -euo pipefail
 here=$(dirname "$0")
@@ -8,10 +9,14 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 root=$work/root
 mkdir -p "$root"/{bin,proc,sys,dev,tools,usr}
-cp "$(find "$kernel" -name 'veth.ko*')" "$root/veth.ko"
+for module in veth tls bonding llc stp bridge; do
+  cp "$(find "$kernel" -name "$module.ko*")" "$root/tools/$module.ko"
+done
+cp "$here/second_way.sh" "$root/tools"
 cp /bin/busybox "$root/bin"
 cp /bin/dash "$root"
-for program in "$here/../../build/bin/tap_test" "$(which ip)"; do
+for program in "$here"/../../build/bin/{tap_test,refractctl,refract-tap,refract-relay} \
+  $(which ip ethtool); do
   cp "$program" "$root/tools"
   ldd "$program" | grep -o '/[^ ]*' | xargs cp --parents -t "$root"
 done
@@ -19,12 +24,14 @@ done
 cat >"$root/init" <<'INIT'
 #!/bin/busybox sh
 /bin/busybox --install -s /bin
-mkdir /new && mount -t tmpfs root /new && cp -a /bin /lib* /usr /tools /veth.ko /new
+mkdir /new && mount -t tmpfs root /new && cp -a /bin /lib* /usr /tools /new
+mkdir /new/dev && mount -t devtmpfs dev /new/dev
 mkdir /new/proc /new/sys && mount -t proc proc /new/proc && mount -t sysfs sys /new/sys
 rm /new/bin/sh && cp /dash /new/bin/sh
 PATH=/tools:/bin exec switch_root /new /bin/sh -c \
-  'echo; uname -sr; insmod /veth.ko
-   tap_test --gtest_brief=1 --gtest_color=no
+  'echo; uname -sr
+   for module in veth tls bonding llc stp bridge; do insmod /tools/$module.ko; done
+   BONDED=yes tap_test --gtest_brief=1 --gtest_color=no && second_way.sh
    echo "exit $?"; poweroff -f'
 INIT
 chmod +x "$root/init"
