@@ -1,0 +1,1 @@
+refract_program(bench-warden-load refract_io_station)
