@@ -33,7 +33,7 @@ if(REFRACT_STATION)
                 systemd/refract-warden@.service systemd/refract-bird-hook@.service
                 systemd/refract-survey.service systemd/refract-survey.timer
           DESTINATION lib/systemd/system COMPONENT station)
-  install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT station)
+  install(FILES alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT station)
 endif()
 
 set(CPACK_GENERATOR DEB)

@@ -2,6 +2,36 @@
 groups:
   - name: refract
     rules:
+      - alert: RefractHandoffsFall
+        expr: sum(rate(refract_relay_handoffs_total{outcome="won"}[1m])) < 0.1 * sum(rate(refract_relay_handoffs_total{outcome="won"}[1d])) unless on () refract_stopped == 1
+        for: 5m
+        annotations:
+          summary: "Handoffs are under a tenth of the last day's mean. If taps find as few tags, a censor blocks the decoys or routes have moved. If not, `refractctl status --serve` says why flows stay plain."
+      - alert: RefractUsersFall
+        expr: sum(refract_relay_tunnels) < 0.5 * avg_over_time(sum(refract_relay_tunnels)[1h:1m]) and avg_over_time(sum(refract_relay_tunnels)[1h:1m]) > 20
+        for: 5m
+        annotations:
+          summary: "Only {{ $value }} users are online, under half of the last hour's mean."
+      - alert: RefractDecoyIsAbandoned
+        expr: 0.1 * sum by (decoy) (rate(refract_relay_decoy_followed_total[1d])) > sum by (decoy) (rate(refract_relay_decoy_followed_total[10m])) and sum by (decoy) (rate(refract_relay_decoy_followed_total[1d])) > 0.1 unless on () refract_stopped == 1
+        for: 10m
+        annotations:
+          summary: "Users' flows to {{ $labels.decoy }} are under a tenth of the last day's mean. A censor may block it, or it has moved: run `refractctl decoy survey {{ $labels.decoy }}`."
+      - alert: RefractDecoyLosesFlows
+        expr: sum by (decoy) (rate(refract_relay_decoy_won_total[10m])) / (sum by (decoy) (rate(refract_relay_decoy_followed_total[10m])) > 0.1) < 0.5
+        for: 10m
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of users' flows to {{ $labels.decoy }} are taken over. It may be too near, or its way back untapped."
+      - alert: RefractStopped
+        expr: count(refract_stopped == 1) > 0
+        for: 10m
+        annotations:
+          summary: "Handoffs are stopped on {{ $value }} nodes. `refractctl start` ends that."
+      - alert: RefractNodesDiffer
+        expr: count(count by (fleet) (refract_settings_info)) > 1 or count(count by (state) (refract_settings_info{state!=""})) > 1
+        for: 5m
+        annotations:
+          summary: "Some node has missed a change. `refractctl status` names it, and `refractctl apply` updates it."
       - alert: RefractNodeDown
         expr: up{job="refract"} == 0
         for: 1m
@@ -18,7 +48,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears no relay. Check its backplane."
       - alert: RefractTapSilent
-        expr: refract_relay_tap_silent == 1
+        expr: refract_relay_tap_silent == 1 unless on (tap) refract_warden_stands_in == 1
         for: 30s
         annotations:
           summary: "{{ $labels.instance }} does not hear {{ $labels.tap }} in time, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
@@ -47,10 +77,15 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of tagged flows have no working tap on their way back. If a link is a bundle (LAG or ECMP), tap every member."
       - alert: RefractTapShedsHellos
-        expr: sum by (instance) (rate(refract_tap_shed_total[5m])) > 0.01 * sum by (instance) (rate(refract_tap_hellos_total[5m]))
+        expr: sum by (instance) (rate(refract_tap_shed_total{reason=~"ring_full|queue_full|too_old"}[5m])) > 0.01 * sum by (instance) (rate(refract_tap_hellos_total[5m]))
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} leaves over 1% of hellos unchecked. Give it more checkers."
+      - alert: RefractTapIsFull
+        expr: rate(refract_tap_shed_total{reason="table_full"}[5m]) > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has no room for more flows. Raise its max_flows."
       - alert: RefractTapLosesFrames
         expr: rate(refract_tap_link_drops_total[5m]) > 0
         for: 10m

@@ -171,6 +171,7 @@ void TagChecker::check(std::span<const Candidate> hellos, WallTime now,
       for (size_t i = first; i < first + size; ++i) {
         if (verdicts[i].kind == Verdict::Kind::kUntagged) {
           verdicts[i] = check_note(hellos[i], values[i - first], now);
+          verdicts[i].key = static_cast<uint8_t>(&key - keys_.data());
         }
       }
     }

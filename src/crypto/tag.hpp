@@ -63,6 +63,8 @@ struct Verdict {
   Kind kind = Kind::kUntagged;
   Key secret{};
   Home home;
+  // Of a tag: its station key's place in the checker's list.
+  uint8_t key = 0;
 
   [[nodiscard]] bool tagged() const { return kind == Kind::kTag || kind == Kind::kToken; }
 };

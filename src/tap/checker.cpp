@@ -35,11 +35,25 @@ Checker::Checker(const Tables& tables, const config::NodeKeys& keys, crypto::Ran
       fragments_(tables, sink),
       random_(std::move(random)),
       tokens_(keys.backplane),
-      tags_(tag_checker(keys)) {}
+      tags_(tag_checker(keys)) {
+  count_by(keys);
+}
 
 void Checker::set_keys(const config::NodeKeys& keys) {
   tokens_ = crypto::TokenMint(keys.backplane);
   tags_ = tag_checker(keys);
+  count_by(keys);
+}
+
+void Checker::count_by(const config::NodeKeys& keys) {
+  const auto before = std::exchange(counts_.by_key, {});
+  for (size_t place = 0; place < keys.station.size(); ++place) {
+    auto& [id, tags] = counts_.by_key.at(place);
+    id = keys.station[place].id;
+    for (const auto& [earlier_id, earlier] : before) {
+      tags += earlier_id == id ? earlier : 0;
+    }
+  }
 }
 
 void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
@@ -150,6 +164,7 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
   }
   const bool from_token = verdict.kind == crypto::Verdict::Kind::kToken;
   ++(from_token ? counts_.tokens : counts_.tags);
+  counts_.by_key[verdict.key].second += from_token ? 0 : 1;
   if (!shared_.starts_handoffs || now - hello.time > kDeadline) {
     ++counts_.withheld;
     return;

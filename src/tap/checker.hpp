@@ -19,6 +19,8 @@ struct CheckerCounts {
   uint64_t tags = 0;
   uint64_t tokens = 0;
   uint64_t stale = 0;
+  // Each live station key's id, or 0, and its part of `tags`.
+  std::array<std::pair<uint8_t, uint64_t>, 2> by_key{};
   // Hellos dropped unchecked.
   uint64_t too_old = 0;
   uint64_t crowded_out = 0;
@@ -59,6 +61,7 @@ class Checker {
   void tell_taps(const backplane::Header& header, ByteView body, ByteView more = {});
   void handle_hello(const HelloCopy& copy, Instant now, WallTime wall);
   void handle_segment(const HelloCopy& copy, Instant now, WallTime wall);
+  void count_by(const config::NodeKeys& keys);
   void hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, Instant now);
   Peer* relay_for(const crypto::Verdict& verdict, Instant now);
   void tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface = {});

@@ -62,7 +62,7 @@ int main(int argc, char** argv) {
       return;
     }
     io::Daemon daemon(files);
-    io::TapService service(files, name, pin_folder, [&] { return daemon.trouble(); });
+    io::TapService service(files, name, pin_folder, daemon);
     daemon.run(
         self, [&] { return service.reload(); }, [&] { service.tend(); },
         service.has_table_of_another_size());

@@ -23,7 +23,7 @@ int main(int argc, char** argv) {
     const io::FleetFiles files(fleet_file);
     const config::Warden self = files.fleet().warden(name);
     io::Daemon daemon(files);
-    io::WardenService service(files, name, hook, [&] { return daemon.trouble(); });
+    io::WardenService service(files, name, hook, daemon);
     daemon.run(self, [&] { return service.reload(); });
   });
 }

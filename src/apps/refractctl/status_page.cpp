@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -20,6 +21,26 @@ constexpr std::string_view kPage =
 #include "status_page.inc"
     ;
 
+// A decoy's flows of about the last minute, those that were won, and its flows of about ten
+// minutes.
+struct DecoyUse {
+  double flows = 0;
+  double won = 0;
+  double longer = 0;
+
+  void age(double seconds) {
+    flows *= std::exp(-seconds / 60);
+    won *= std::exp(-seconds / 60);
+    longer *= std::exp(-seconds / 600);
+  }
+
+  void add(double more, double more_won) {
+    flows += more;
+    won += more_won;
+    longer += more;
+  }
+};
+
 // The fleet's last ten minutes.
 class History {
  public:
@@ -28,6 +49,9 @@ class History {
     std::map<std::string, double> point;
     std::map<std::string, NodeStatus> answered;
     double relays = 0;
+    for (auto& [decoy, use] : decoys_) {
+      use.age(seconds);
+    }
     for (const NodeStatus& node : nodes) {
       if (node.state == "down") {
         continue;
@@ -44,6 +68,13 @@ class History {
         if (count != before.reasons[reason]) {
           point["reason " + reason] += rate(count, before.reasons[reason]) * seconds;
         }
+      }
+      for (const auto& [key, count] : node.keys) {
+        point["key " + key] += rate(count, before.keys[key]) * seconds;
+      }
+      for (const auto& [decoy, counts] : node.decoys) {
+        decoys_[decoy].add(rate(counts.first, before.decoys[decoy].first) * seconds,
+                           rate(counts.second, before.decoys[decoy].second) * seconds);
       }
       // A relay counts a destination's bytes when it reads them, and the records that carry them
       // may leave seconds later. They are plotted with those records.
@@ -67,6 +98,7 @@ class History {
 
     const std::scoped_lock lock(mutex_);
     nodes_ = nodes;
+    busiest_ = busiest_decoys();
     error_.clear();
     points_.push_back(std::move(point));
     if (points_.size() > kPoints) {
@@ -86,13 +118,31 @@ class History {
 
   std::string json() {
     const std::scoped_lock lock(mutex_);
-    return Json{{"nodes", nodes_}, {"history", points_}, {"error", error_}, {"bundle", bundle_}}
+    return Json{{"nodes", nodes_},
+                {"history", points_},
+                {"error", error_},
+                {"bundle", bundle_},
+                {"decoys", busiest_}}
         .dump(-1, ' ', false, Json::error_handler_t::replace);
   }
 
  private:
   static constexpr size_t kPoints = 600;
 
+  // By the longer span, so that one which has just been blocked stays in sight.
+  [[nodiscard]] std::vector<Json> busiest_decoys() const {
+    constexpr size_t kMost = 20;
+    std::vector<std::pair<std::string, DecoyUse>> all(decoys_.begin(), decoys_.end());
+    std::ranges::sort(all, {}, [](const auto& each) { return -each.second.longer; });
+    std::vector<Json> rows;
+    for (const auto& [name, use] : std::span(all).first(std::min(all.size(), kMost))) {
+      rows.push_back(
+          {{"name", name}, {"longer", use.longer}, {"flows", use.flows}, {"won", use.won}});
+    }
+    return rows;
+  }
+
+  std::map<std::string, DecoyUse> decoys_;
   std::map<std::string, NodeStatus> before_;
   std::map<std::string, double> unsent_;
   Instant last_;
@@ -100,6 +150,7 @@ class History {
   std::mutex mutex_;
   std::vector<NodeStatus> nodes_;
   std::deque<std::map<std::string, double>> points_;
+  std::vector<Json> busiest_;
   std::string error_;
   Json bundle_;
 };

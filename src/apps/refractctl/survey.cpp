@@ -44,6 +44,8 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.silent_taps.insert(label(line, "tap"));
     } else if (name == "tap_narrow" && value > 0) {
       status.narrow_taps.insert(label(line, "tap"));
+    } else if (name == "key_tags_total") {
+      status.keys[label(line, "key")] = static_cast<uint64_t>(value);
     } else if (name == "link" && value > 0) {
       status.links[label(line, "tap")] = label(line, "state");
     } else if (name == "stands_in" && value > 0) {

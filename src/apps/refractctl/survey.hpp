@@ -24,6 +24,8 @@ struct NodeStatus {
   uint64_t packets = 0;
   uint64_t tags = 0;
   uint64_t shed = 0;
+  // Its tags, by station key.
+  std::map<std::string, uint64_t> keys;
   // A relay's.
   uint64_t tunnels = 0;
   uint64_t streams = 0;
@@ -35,7 +37,7 @@ struct NodeStatus {
   std::map<std::string, uint64_t> handoffs;
   // Of those that were refused or lost.
   std::map<std::string, uint64_t> reasons;
-  // By decoy: the flows that it followed, and won. The status page does without them.
+  // By decoy: the flows that it followed, and won. They are left out of the JSON.
   std::map<std::string, std::pair<uint64_t, uint64_t>> decoys;
   // The taps that a relay does not hear.
   std::set<std::string> silent_taps;
@@ -47,7 +49,7 @@ struct NodeStatus {
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,
-                                 handoffs, reasons, links)
+                                 handoffs, reasons, links, keys)
 };
 
 // The folder, as nodes are compared with it.

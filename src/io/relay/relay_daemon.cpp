@@ -318,6 +318,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
         report(stats, metrics);
         report_taps(published.load()->fleet(), stats, metrics);
         report(published.load()->catalogue(), metrics);
+        daemon.collect(metrics);
       },
       [&]() -> std::optional<std::string> {
         for (const auto& cause : {nat.cause(), daemon.trouble(), trouble(shards)}) {

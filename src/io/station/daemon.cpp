@@ -123,6 +123,7 @@ void Daemon::reload() {
   applied_ = std::move(hashes);
   failure_.store({});
   note_lacking_key();
+  note_in_force();
   spdlog::info("applied {}", files_.fleet_path().string());
 }
 
@@ -132,6 +133,25 @@ void Daemon::note_lacking_key() {
     spdlog::error("{}", *cause);
   }
   lacking_key_ = cause ? std::make_shared<const std::string>(*cause) : nullptr;
+}
+
+// A node that takes no orders is sent no state.
+void Daemon::note_in_force() {
+  constexpr size_t kDigits = 12;
+  const std::string state = files_.exported(self_) ? files_.state_id() : "";
+  in_force_ = std::make_shared<const InForce>(
+      InForce{{{"node", self_.name},
+               {"fleet", applied_[FleetFiles::kFleetName].substr(0, kDigits)},
+               {"state", state.substr(0, kDigits)}},
+              files_.fleet().handoffs});
+}
+
+void Daemon::collect(Metrics& metrics) const {
+  if (const auto in_force = in_force_.load()) {
+    metrics.gauge("refract_settings_info", "Digests of its fleet file and of its last change.", 1,
+                  in_force->labels);
+    metrics.gauge("refract_stopped", "1 after `refractctl stop`.", in_force->handoffs ? 0 : 1);
+  }
 }
 
 void Daemon::try_reload() try { reload(); } catch (const std::exception& error) {
@@ -299,6 +319,7 @@ void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
   reload_ = std::move(reload_node);
   self_ = self;
   note_lacking_key();
+  note_in_force();
   Orders orders(files_, self, keyless_,
                 [this, self](const Json& request) { return answer(self, request); });
 

@@ -6,11 +6,12 @@
 
 #include "io/station/control.hpp"
 #include "io/station/fleet_files.hpp"
+#include "io/station/monitor.hpp"
 #include "io/station/privileges.hpp"
 
 namespace refract::io {
 
-// The main thread of a tap or a relay. Make it before any other thread, since it blocks the
+// The main thread of a node. Make it before any other thread, since it blocks the
 // signals that it waits for.
 class Daemon {
  public:
@@ -33,8 +34,14 @@ class Daemon {
 
   // Why the files in the folder are not in force, or not enough. Any thread may ask.
   [[nodiscard]] std::optional<std::string> trouble() const;
+  // Says which settings are in force, so that an alert can compare the nodes. Likewise.
+  void collect(Metrics& metrics) const;
 
  private:
+  struct InForce {
+    Metrics::Labels labels;
+    bool handoffs = true;
+  };
   using Stamps = std::map<std::string, std::filesystem::file_time_type>;
   // Names, in order. Nothing stands for a file that is deleted.
   using Contents = std::vector<std::pair<std::string, std::optional<std::string>>>;
@@ -43,6 +50,7 @@ class Daemon {
   void reload();
   void try_reload();
   void note_lacking_key();
+  void note_in_force();
   Json answer(const config::Node& self, const Json& request);
   Json status(const config::Node& self);
   [[nodiscard]] Json fetch(const std::string& name) const;
@@ -67,6 +75,7 @@ class Daemon {
   // Null unless the last reload failed. Not under the mutex, which a reload holds for long.
   std::atomic<std::shared_ptr<const std::string>> failure_;
   std::atomic<std::shared_ptr<const std::string>> lacking_key_;
+  std::atomic<std::shared_ptr<const InForce>> in_force_;
   // A change has to quote this, and renews it, so that a recorded one cannot be replayed.
   std::string challenge_;
 };

@@ -1,5 +1,7 @@
 #include "io/tap/metrics.hpp"
 
+#include <map>
+
 namespace refract::io {
 namespace {
 
@@ -21,6 +23,8 @@ constexpr Family kPackets{"refract_tap_packets_total", "Frames from the link."};
 constexpr Family kHellos{"refract_tap_hellos_total", "Hellos that could bear a tag."};
 constexpr Family kChecks{"refract_tap_checks_total", "Public-key tag checks."};
 constexpr Family kTags{"refract_tap_tags_total", "Tags found.", "kind"};
+constexpr Family kKeys{"refract_tap_key_tags_total", "Tags made with each live station key.",
+                       "key"};
 constexpr Family kShed{"refract_tap_shed_total", "Work left undone; its flow stays plain.",
                        "reason"};
 constexpr Family kActions{"refract_tap_tagged_packets_total", "Packets of tagged flows.", "action"};
@@ -82,9 +86,17 @@ void report_checkers(std::span<const CheckerCounts> checkers, Metrics& metrics) 
   kShed.add(metrics, total(&CheckerCounts::no_relay), "no_relay");
 
   CheckerCounts all;
+  std::map<uint8_t, uint64_t> by_key;
   for (const CheckerCounts& counts : checkers) {
+    for (const auto& [key, tags] : counts.by_key) {
+      by_key[key] += tags;
+    }
     std::ranges::transform(all.delays, counts.delays, all.delays.begin(), std::plus{});
     all.delay_sum += counts.delay_sum;
+  }
+  by_key.erase(0);
+  for (const auto& [key, tags] : by_key) {
+    kKeys.add(metrics, tags, std::to_string(key).c_str());
   }
   metrics.histogram("refract_tap_check_delay_seconds", "From a hello's passing to its check.",
                     CheckerCounts::kDelayBounds, all.delays, all.delay_sum);

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "io/station/boot_clock.hpp"
-#include "io/station/daemon.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 #include "io/tap/attachment.hpp"
@@ -39,7 +38,7 @@ config::Tap fixed_part(config::Tap tap) {
 }  // namespace
 
 TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_folder,
-                       Monitor::Trouble daemons_trouble)
+                       const Daemon& daemon)
     : files_(std::move(files)),
       self_(files_.fleet().tap(name)),
       fleet_(files_.fleet()),
@@ -78,9 +77,13 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       .set_pass_link_state(self_.pass_link_state);
   housekeeping_->set_taps(fleet_.taps);
   monitor_.emplace(
-      self_.metrics, [this](Metrics& metrics) { collect(metrics); },
-      [this, daemons_trouble = std::move(daemons_trouble)] {
-        const std::optional<std::string> of_files = daemons_trouble();
+      self_.metrics,
+      [this, &daemon](Metrics& metrics) {
+        daemon.collect(metrics);
+        collect(metrics);
+      },
+      [this, &daemon] {
+        const std::optional<std::string> of_files = daemon.trouble();
         return of_files ? of_files : trouble();
       });
 }

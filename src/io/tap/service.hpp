@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "io/station/daemon.hpp"
 #include "io/station/fleet_files.hpp"
 #include "io/station/monitor.hpp"
 #include "io/tap/record_file.hpp"
@@ -13,8 +14,7 @@ namespace refract::io {
 // is one, and leaves it running when it goes.
 class TapService {
  public:
-  TapService(FleetFiles files, std::string_view name, const Path& pin_folder,
-             Monitor::Trouble daemons_trouble);
+  TapService(FleetFiles files, std::string_view name, const Path& pin_folder, const Daemon& daemon);
 
   // Throws Error, and changes nothing, if the files are bad. Returns whether a setting waits for a
   // restart.

@@ -45,16 +45,20 @@ const char* state_of(const Link& link) {
 }  // namespace
 
 WardenService::WardenService(FleetFiles files, std::string_view name, Path hook,
-                             Monitor::Trouble daemons_trouble)
+                             const Daemon& daemon)
     : files_(std::move(files)),
       self_(files_.fleet().warden(name)),
       socket_(bind_backplane(self_)),
       hook_(std::move(hook)),
       warden_(files_.fleet(), name, files_.keys_of(files_.fleet(), self_), system_random(), *this) {
   monitor_.emplace(
-      self_.metrics, [this](Metrics& metrics) { collect(metrics); },
-      [this, daemons_trouble = std::move(daemons_trouble)] {
-        const std::optional<std::string> of_files = daemons_trouble();
+      self_.metrics,
+      [this, &daemon](Metrics& metrics) {
+        daemon.collect(metrics);
+        collect(metrics);
+      },
+      [this, &daemon] {
+        const std::optional<std::string> of_files = daemon.trouble();
         return of_files ? of_files : trouble();
       });
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

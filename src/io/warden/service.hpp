@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "io/station/daemon.hpp"
 #include "io/station/fleet_files.hpp"
 #include "io/station/monitor.hpp"
 #include "io/warden/hook.hpp"
@@ -12,8 +13,7 @@ namespace refract::io {
 // A running warden: one thread for the backplane and the hook, and its /metrics and /health.
 class WardenService : private backplane::Sink {
  public:
-  WardenService(FleetFiles files, std::string_view name, Path hook,
-                Monitor::Trouble daemons_trouble);
+  WardenService(FleetFiles files, std::string_view name, Path hook, const Daemon& daemon);
 
   // Returns whether a setting waits for a restart.
   bool reload();

@@ -1,0 +1,47 @@
+"""Plays made-up days to Prometheus's own engine, and sees which of the shipped alerts fire."""
+
+import json
+import subprocess
+
+import pytest
+
+from lab.runtime import ROOT
+
+WON = 'refract_relay_handoffs_total{outcome="won"}'
+FOLLOWED, TAKEN = (f'refract_relay_decoy_{what}_total{{decoy="news"}}'
+                   for what in ("followed", "won"))
+SHED = 'refract_tap_shed_total{reason="%s"}'
+SETTINGS = 'refract_settings_info{node="%s", fleet="%s", state="%s"}'
+# Each has a sample a minute for seven hours, of which the last half hour may differ.
+STEADY, ENDS = "0+600x420", "0+600x390 234000x30"
+SOUND = {WON: STEADY, FOLLOWED: STEADY, TAKEN: STEADY, "refract_tap_hellos_total": STEADY,
+         "refract_relay_tunnels": "100x420", "refract_stopped": "0x420",
+         SETTINGS % ("a", "1", "1"): "1x420", SETTINGS % ("keyless", "1", ""): "1x420"}
+NOBODY = {WON: ENDS, FOLLOWED: ENDS, TAKEN: ENDS}
+
+
+@pytest.mark.parametrize("changes, alerts", [
+    ({}, []),
+    (NOBODY, ["HandoffsFall", "DecoyIsAbandoned"]),
+    ({"refract_relay_tunnels": "100x410 20x10"}, ["UsersFall"]),
+    ({TAKEN: "0+100x420"}, ["DecoyLosesFlows"]),
+    ({SETTINGS % ("b", "0", "1"): "1x420"}, ["NodesDiffer"]),
+    ({SETTINGS % ("b", "1", "0"): "1x420"}, ["NodesDiffer"]),
+    (NOBODY | {"refract_stopped": "0x390 1x30", SHED % "withheld": STEADY}, ["Stopped"]),
+    ({SHED % "too_old": STEADY}, ["TapShedsHellos"]),
+    ({'refract_relay_tap_silent{tap="a"}': "1x420"}, ["TapSilent"]),
+    ({'refract_relay_tap_silent{tap="a"}': "1x420", 'refract_warden_stands_in{tap="a"}': "1x420",
+      'refract_warden_link{tap="a", state="closed"}': "1x420"}, ["LinkHeldClosed"]),
+    ({'refract_warden_link{tap="a", state="taken_back"}': "1x420"}, ["LinkTakenBack"]),
+])
+def test_each_trouble_fires_its_own_alerts_and_no_other(tmp_path, changes, alerts):
+    check = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "7h",
+             "exp_samples": [{"labels": f'{{alertname="Refract{name}"}}', "value": 1}
+                             for name in alerts]}
+    series = [{"series": name, "values": values} for name, values in (SOUND | changes).items()]
+    (tmp_path / "day.yml").write_text(json.dumps({
+        "rule_files": [str(ROOT / "packaging/alerts.yml")],
+        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": [check]}]}))
+    done = subprocess.run(["promtool", "test", "rules", tmp_path / "day.yml"], text=True,
+                          capture_output=True)
+    assert done.returncode == 0, done.stdout + done.stderr
