@@ -41,7 +41,7 @@ std::deque<Shard> open_shards(const io::FleetFiles& files, int poller) {
   const config::NodeKeys keys = files.keys_of(fleet, warden);
   std::deque<Shard> shards;
   for (const config::Relay& relay : fleet.relays) {
-    for (uint16_t index = 0; index < relay.shards; ++index) {
+    for (uint16_t index = 0; index < static_cast<uint16_t>(relay.shards); ++index) {
       Shard& shard = shards.emplace_back();
       shard.self = {static_cast<uint64_t>(io::boot_now().time_since_epoch().count()),
                     {relay.id, index}};
