@@ -1,9 +1,11 @@
-# Bug 3105: wrong advice after `stop` (open)
+# Bug 3105: wrong advice after `stop`
 
 **Found by** a tester (a model) of 5b999a08.
 
-**How it shows.** After `refractctl stop`, an alert advises more checkers.
+**Showed** as an alert that advised more checkers, after `refractctl stop`.
 
-**Cause.** Not traced.
+**Cause.** The alert summed every reason for shedding, and a stopped tap counts each tag as `withheld`.
 
-**Tried.** Nothing yet. **Test.** None yet.
+**Fix.** It sums only the reasons that more checkers cure. A stop and a full table have alerts of their own.
+
+**Test.** `test_each_trouble_fires_its_own_alerts_and_no_other`.
