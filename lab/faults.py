@@ -150,14 +150,20 @@ def power_off(lab: Lab, tap: Host) -> None:
     hang(lab, tap)
 
 
-def boot(lab: Lab, tap: Host) -> None:
+def power_on(lab: Lab, tap: Host) -> None:
     """A tap that has hung or lost power starts empty, and raises its ports when it sees fit."""
     _need_tap(lab, tap)
     if station.state_dir(lab, tap).exists():
         raise LabError(f"{tap.name} has not hung or lost power")
     _darken(lab, tap)
     heal(lab, tap)
-    _start(lab, tap)
+    station.launch(lab, tap)
+
+
+def boot(lab: Lab, tap: Host) -> None:
+    """The same, and it waits until the tap is ready."""
+    power_on(lab, tap)
+    station.wait_ready(lab, tap)
     _admit(lab, tap)
 
 

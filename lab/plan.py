@@ -185,6 +185,7 @@ TO_ORIGIN = Link(10, 0.1)
 NAMED_LINKS = {"good": (Link(26, 1, 0, 10), Link(26, 1, 0, 50)),
                "poor": (Link(65, 1, 0.02, 1), Link(65, 1, 0.02, 3))}
 WEST, EAST = Host("west"), Host("east")
+WARDEN = Host("warden0", backplane="198.19.131.1")
 
 
 def _server(name: str, network: int, number: int, backplane: str = "") -> Host:
@@ -220,7 +221,7 @@ class Plan:
         self.clients = [client_host(options.first_client + i) for i in range(options.clients)]
         self.relays = [_server(f"relay{i}", 1, i + 1, f"198.19.128.{i + 1}") for i in range(relays)]
         self.taps = [Host(f"tap{i}", backplane=f"198.19.129.{i + 1}") for i in range(taps)]
-        self.wardens = [Host("warden0", backplane="198.19.131.1")] if options.warden else []
+        self.wardens = [WARDEN] if options.warden else []
         self.routers = [WEST, EAST] if options.routed else []
         self.operator = _server("operator", 6, 10, "198.19.130.1")
         self.abroad = _server("abroad", 2, 10)

@@ -6,7 +6,7 @@ from collections import Counter
 import numpy
 from scipy.stats import beta, fisher_exact
 
-from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
+from bench.promise_runs.parts import OVERLAPPING, PARTS, ROUTED, Run
 from bench.report import Figure
 from lab.promises.judge_streams import whole_streams
 from lab.promises.record import Load
@@ -154,6 +154,21 @@ def _requests(part: str, counts: Counter[str]) -> list[Figure]:
     return figures
 
 
+def _beside_no_warden(counts: Counter[str]) -> list[Figure]:
+    """The baselines are of the same seeds with no warden."""
+    def figure(title: str, what: str, is_bound: bool = False) -> Figure:
+        without = counts[f"without_{what}"]
+        return Figure(f"{ROUTED}: {title}", counts[what], baseline=without,
+                      at_most=without if is_bound else None)
+
+    return [Figure(f"{ROUTED}: links closed", counts["links_closed"], at_least=1),
+            Figure(f"{ROUTED}: links taken back", counts["links_taken-back"]),
+            figure("handoffs, against none", "handoffs"),
+            figure("ordinary datagrams lost", "datagrams_lost", True),
+            figure("the same, while a router restarted", "datagrams_lost_with_a_router"),
+            figure("ordinary flows that lost a packet", "ordinary_on_dark_link")]
+
+
 def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
     counts = _counts(runs)
     if part == OVERLAPPING:
@@ -175,6 +190,8 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
                        max([0, *_samples(runs, "errors_after_restart")]), "s", at_most=5),
                 Figure(f"{part}: streams that outlived a cut as long",
                        counts["streams_outlived_a_cut"], at_least=1)]
+    if part == ROUTED:
+        return _beside_no_warden(counts)
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
-from lab import links, session, states, station, throttle, traffic
+from lab import bystanders, hook, links, session, states, station, throttle, traffic
 from lab.network import DOMESTIC_NAME
 from lab.plan import Options, Plan
 from lab.promises import record, schedule, trial
@@ -31,6 +31,8 @@ _LAST_SECONDS = 15
 _USUAL_CAP, _DIP_CAP = 1.25, 0.6
 _WARM_UP, _UNCAPPED, _BEFORE_DIP, _DIP = 15, 20, 15, 37
 _READING_SECONDS = (3, 10)
+# Sessions come up by BIRD's own timers, which differ from run to run.
+_ROUTER_RESTART_NS = 5 * 10**9
 
 
 @dataclass
@@ -86,6 +88,19 @@ def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
     with links.changing(lab) as conditions:
         conditions.backplane_loss = share
     return _under([], lab, seconds)
+
+
+def _routed(lab: Lab, seconds: float) -> Verdict:
+    faults = schedule.among_routers(lab.plan, lab.plan.seed, seconds)
+    with bystanders.sending(lab) as missing:
+        verdict = _under(faults, lab, _LAST_SECONDS)
+    restarts = [range(each.start_ns, each.end_ns + _ROUTER_RESTART_NS) for each in faults
+                if each.kind == "router"]
+    for sent in missing.values():
+        is_routers = any(sent in span for span in restarts)
+        verdict.counts["datagrams_lost_with_a_router" if is_routers else "datagrams_lost"] += 1
+    verdict.counts.update(f"links_{state}" for _, _, state in hook.changes(lab))
+    return verdict
 
 
 def _play_dip(lab: Lab, after: float) -> int:
@@ -157,7 +172,8 @@ _DIRECT_FLAGS = tuple(word for rule in (DOMESTIC_NAME, *Plan(_LAB).censor.addres
 _EVERYTHING = Load(TUNNELLED, calls=True)
 # The other parts have a smaller table at each tap, and the persona whose visitors cost least.
 _AS_SHIPPED = replace(_GATED, persona="chromium", tap_flows=1_250_000)
-OVERLAPPING = "overlapping"
+_ROUTED = replace(_LAB, taps=3, routes="symmetric", routed=True)
+OVERLAPPING, ROUTED = "overlapping", "routed"
 PARTS = {
     OVERLAPPING: Part(_overlapping, 360, replace(_LAB, relays=8)),
     "crashes": Part(_scheduled(schedule.lone_crashes), 260, _LAB),
@@ -193,6 +209,7 @@ PARTS = {
     "overload": _with_aftermath(schedule.overloads, 80, replace(_GATED, relays=1), _EVERYTHING),
     "queues": Part(_overlapping, 100, replace(_LAB, relays=4, queue_ms=10)),
     "bundles": Part(_overlapping, 100, replace(_LAB, relays=4, bundle=4, untapped=1)),
+    ROUTED: Part(_routed, 240, replace(_ROUTED, warden="drains")),
 }
 _SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
             "stalls", "pages_before_dip", "pages_after_dip",
@@ -210,12 +227,17 @@ def _lateness(lab: Lab) -> dict[str, list[float]]:
 
 
 def run(name: str, seed: int, narrow: int, clients: int, seconds: float | None) -> Run:
-    """The `narrow` users come on top of the `clients`."""
+    """The `narrow` users come on top of the `clients`. A warden's part runs again with none."""
     part = PARTS[name]
+    narrow *= not part.options.routed
     options = replace(part.options, seed=seed, clients=clients + narrow, narrow=narrow)
     with session.running(f"{name}{seed}", options) as lab:
         verdict = part.play(lab, seconds or part.seconds)
         lateness = _lateness(lab)
+    if options.warden:
+        with session.running(f"{name}{seed}-without", replace(options, warden="")) as lab:
+            without = part.play(lab, seconds or part.seconds).counts
+        verdict.counts.update({f"without_{what}": count for what, count in without.items()})
     samples = {what: verdict.cases[what] for what in _SAMPLED}
     return Run(name, seed, verdict.counts, {**samples, **lateness,
                                             "recoveries": verdict.recovery_seconds})

@@ -8,7 +8,7 @@ These are the exact conditions and reasons of the clauses in [fault-model.md](..
 
 | Clause | When | Why |
 |---|---|---|
-| `untapped-route` | A route moves a live flow onto a link with no tap, or with a bypassed one. | Nothing of ours is in the way. |
+| `untapped-route` | A route moves a live flow onto a link with no tap, or with a bypassed one. Or the flow began before the carrier took a link back from a warden, and crosses that link before its tap is recalled. | Nothing of ours is in the way. |
 | `all-forgot` † | A tap loses its [record](../../docs/formats.md) along with its memory, and no other tap can tell it of its flows. Either every relay has restarted too, and no tap of the group has kept its record; or the flow's decoy has just been unlisted. | The tap then has exactly what a new one has, and the nodes what they have at a first start. |
 | `removed-site` † | A relay and all taps of its route group are removed without hearing of it, and go on. A route then moves from them onto a tap that has been given their clients. | They cannot tell that from the death of the other sites, nor the others from theirs. |
 | `forged-syn` † | A SYN on an owned flow's ports crosses a tap that lacks the owner's notice, is catching up, or has not heard the owner for 0.5 s. The decoy accepts it. | To that tap it is a new connection's SYN, which may not be held back for long. |

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from functools import cache
 from operator import attrgetter
 
-from lab.backplane import Handoff, Step
+from lab.backplane import Handoff, Kind, Step
 from lab.pcap import FlowKey
 from lab.plan import CENSOR_TO_TAP, Host
 from lab.promises.record import Record, Row
@@ -22,6 +22,8 @@ _ORPHAN_LIFE = 4 * SECOND
 _SUCCESSION, _SLOWEST_NOTICE = 36 * SECOND // 10, SECOND
 # A tap that is back on the backplane has caught up after this long.
 _CATCHING_UP = SECOND
+# One that has been started has its routes again after this long, and so has a router.
+_ROUTES_RETURN = 5 * SECOND
 
 
 def key_of(flow: Row) -> FlowKey:
@@ -67,16 +69,33 @@ class History:
             if start < link.start_ns < until
             for taps in self.routes(flow, link.start_ns, min(link.end_ns, until)))
 
+    def met_dark_link(self, flow: Row) -> bool:
+        """Among real routers, routes stay on a dead link for a while, a router's restart loses them
+        all, and a tap that is not ready may have to carry traffic."""
+        start, end = flow["start_ns"], flow["end_ns"]
+        spans = [(fault.host, fault.start_ns, fault.end_ns + _ROUTES_RETURN)
+                 for fault in self._record.faults if fault.how and fault.kind in ("wipe", "router")]
+        spans += [(tap, began, ended + _ROUTES_RETURN)
+                  for tap, began, ended in self._record.taken_back]
+        return any(self._record.plan.host(host) in self._record.plan.routers
+                   or any(host in (*taps.up, *taps.down)
+                          for taps in self.routes(flow, max(start, began), min(end, ended)))
+                   for host, began, ended in spans if began < end and start < ended)
+
     def route_group(self, flow: Row) -> set[str]:
         return {tap.name for tap in self._record.plan.route_group(self.hosts[flow["client_ip"]])}
 
-    def lacked_a_tap(self, flow: Row, won: Step) -> bool:
+    def lacked_a_tap(self, flow: Row, handoff: Handoff) -> bool:
         """One that could carry the flow was off the backplane from its start to its claim.
 
-        A warden may stand in for one that no route crossed meanwhile.
+        A warden may stand in for one that no route has crossed since the flow's last SYN.
         """
+        won, hello = handoff.owners[1], handoff.steps.get(Kind.TAGGED)
         span = self._conditions(flow["start_ns"], won.time_ns)
-        crossed = {tap for each in span for taps in each.chosen.values() for tap in taps}
+        syns = [each for each in flow["events"].get("client_timeout", [])
+                if hello and each < hello.time_ns]
+        crossed = {tap for each in self._conditions(max([flow["start_ns"], *syns]), won.time_ns)
+                   for taps in each.chosen.values() for tap in taps}
         return any(all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
                        for each in span)
                    for tap in self.route_group(flow)

@@ -19,7 +19,8 @@ _LONGEST_PAUSE = 12 * SECOND
 # By then a client has tried often enough for a tap to find that nobody serves its flow.
 _LONGEST_UNANSWERED = 7 * SECOND
 _HANDSHAKE = SECOND // 2
-TAMPERING = {"missing_up", "missing_down", "forged_to_decoy", "decoy_reset", "taken_over"}
+_LOSSES = {"missing_up", "missing_down"}
+TAMPERING = _LOSSES | {"forged_to_decoy", "decoy_reset", "taken_over"}
 
 
 def _told_to_close(flow: Row) -> int:
@@ -159,7 +160,7 @@ class FlowJudge:
         self._verdict.counts["handoffs"] += 1
         self._count_outcome("handoffs", flow)
         self._verdict.counts["moved"] += len(handoff.owners) > 1
-        if self._history.lacked_a_tap(flow, won):
+        if self._history.lacked_a_tap(flow, handoff):
             self._verdict.note("unwatched", flow)
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):
@@ -245,7 +246,10 @@ class FlowJudge:
             self._judge_fallback(flow, logged.answered if logged else True)
         else:
             self._verdict.counts["ordinary"] += 1
-            if TAMPERING & flow["events"].keys():
+            harm = TAMPERING & flow["events"].keys()
+            if harm and harm <= _LOSSES and self._history.met_dark_link(flow):
+                self._verdict.note("ordinary_on_dark_link", flow)
+            elif harm:
                 self._verdict.note("harmed", flow)
             elif found := tells(flow, self._history):
                 self._verdict.note("tells_of_real_decoys", {**flow, "tells": found})

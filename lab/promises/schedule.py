@@ -10,9 +10,9 @@ import time
 from dataclasses import dataclass, replace
 from typing import Callable
 
-from lab import faults, station
+from lab import faults, hook, routers, station
 from lab.backplane import KIND_OFFSET, Kind
-from lab.plan import Host, Plan
+from lab.plan import EAST, WARDEN, Host, Plan
 from lab.runtime import Lab, end_process, in_parallel
 from lab.wiring import BACKPLANE
 
@@ -41,6 +41,17 @@ _LASTING_SECONDS, _BRIEF_SECONDS, _OVERLOAD_SECONDS = 70, (2, 15), 28
 _LONGEST_OUTAGE_SECONDS = 600
 # Enough to show that service is back before the next fault.
 _LONG_REST_SECONDS = 20
+# Among real routers: each fault's class for the judges, its weight, and its range of seconds.
+_ROUTED = {"power-off": ("wipe", 2, (2, 10)), "hang": ("wipe", 2, (2, 10)),
+           "cut": ("cut", 2, (0.5, 10)), "slow": ("cut", 2, (0.5, 10)),
+           "relay-kill": ("kill", 1, (0.02, 1)), "router-kill": ("router", 0.5, (0.02, 1)),
+           "warden-kill": ("warden", 1.5, (0.02, 3)), "warden-pause": ("warden", 1, (0.02, 3)),
+           "warden-cut": ("warden", 1, (0.02, 3)), "hook-kill": ("warden", 1, (0.02, 1)),
+           "take-back": ("warden", 1, (0, 0))}
+_REPAIRS: dict[str, Callable[[Lab, Host], None]] = {
+    "power-off": faults.power_on, "hang": faults.power_on, "cut": faults.heal, "slow": faults.heal,
+    "kill": station.launch, "pause": faults.resume}
+_ROUTED_GAP_SECONDS = 4
 _ETH_P_ALL, _SO_ATTACH_FILTER = 3, 26
 
 
@@ -54,6 +65,7 @@ class Fault:
     start_ns: int = 0
     end_ns: int = 0
     peer: str = ""  # the relay from which a tap is parted
+    how: str = ""  # among real routers: what is done, where `kind` only tells the judges its class
 
     @property
     def crashes(self) -> bool:
@@ -211,6 +223,41 @@ def overloads(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     return _one_by_one(faults, seconds, _LONG_REST_SECONDS)
 
 
+def among_routers(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """They overlap. A lab with no warden gets the same ones, but for the warden's own."""
+    dice, schedule = random.Random(seed), []
+    rested: dict[str, float] = {}
+    for index in range(int(seconds / _ROUTED_GAP_SECONDS)):
+        at = (index + dice.random()) * _ROUTED_GAP_SECONDS
+        how = dice.choices(list(_ROUTED), [weight for _, weight, _ in _ROUTED.values()])[0]
+        kind, _, span = _ROUTED[how]
+        hosts = {"kill": plan.relays, "router": plan.routers, "warden": [WARDEN]}
+        host, lasts = dice.choice(hosts.get(kind, plan.taps)).name, dice.uniform(*span)
+        if rested.get(host, 0) <= at:
+            schedule.append(Fault(at, kind, host, lasts, how=how))
+            rested[host] = at + lasts + _REST_SECONDS
+    return [fault for fault in schedule if fault.host in plan.hosts]
+
+
+def _inflict_among_routers(lab: Lab, host: Host, how: str, seconds: float) -> None:
+    """No repair waits for a node to be ready, since other faults may keep it from that."""
+    if how == "take-back":
+        hook.take_back(lab)
+    elif how == "hook-kill":
+        lab.stop(EAST, hook.JOB, signal.SIGKILL)
+        time.sleep(seconds)
+        hook.start(lab)
+    elif how == "router-kill":
+        lab.stop(host, routers.JOB, signal.SIGKILL)
+        time.sleep(seconds)
+        routers.launch(lab, host)
+    else:
+        name = how.removeprefix("warden-").removeprefix("relay-")
+        faults.inject(lab, name, host.name)
+        time.sleep(seconds)
+        _REPAIRS[name](lab, host)
+
+
 def _stall(lab: Lab, host: Host, seconds: float) -> None:
     faults.pause(lab, host)
     time.sleep(seconds)
@@ -241,6 +288,8 @@ def _signal_at_step(lab: Lab, host: Host, fault: Fault) -> None:
 
 
 def _inflict(lab: Lab, fault: Fault) -> None:
+    if fault.how:
+        return _inflict_among_routers(lab, lab.plan.host(fault.host), fault.how, fault.seconds)
     lab.check_running(fault.host, station.JOB)
     if fault.step:
         _signal_at_step(lab, lab.plan.host(fault.host), fault)

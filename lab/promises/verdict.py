@@ -48,6 +48,7 @@ ALLOWED = {
     "died_with_link": "gate-unreachable: flows that died",
     "died_with_no_successor": "no-successor: flows that died",
     "died_offline": "lossy-path: flows that died while their client was offline",
+    "ordinary_on_dark_link": "dark-link: ordinary flows that lost a packet among real routers",
     "client_resets_lost": "lossy-path: flows whose client's reset was lost",
     "resets_not_taken": "lossy-path: flows whose reset may have been lost",
     "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",
