@@ -158,6 +158,14 @@ def test_an_export_takes_no_live_key_out(ctl, listed, tmp_path, keys):
     assert files(tmp_path / "out") == before
 
 
+def test_all_new_nodes_are_exported_at_once(ctl, listed, tmp_path):
+    ctl("export", "tap0", "first")
+    ctl("relay", "add", "relay1", "--address", "127.0.0.4", *NO_NAT, ok=False)
+    assert "Exported 2 node(s)" in ctl("export-new", "out")
+    keys = {str(key.relative_to(tmp_path)) for key in tmp_path.glob("out/*/keys/node-*")}
+    assert keys == {f"out/{name}/keys/node-{name}.key" for name in ("relay0", "relay1")}
+
+
 def test_an_export_loses_a_retired_key(ctl, listed, tmp_path):
     ctl("export", "tap0", "out")
     (tmp_path / "keys/node-tap0.key").unlink()

@@ -156,13 +156,6 @@ void confirm_tap(const CLI::App& confirm) {
   require_delivered(delivered);
 }
 
-// While another command is under way, the folder and the node differ.
-NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
-  const FolderLock lock(files);
-  const Standard standard(files);
-  return ask_status(files, standard, standard.fleet.node(name));
-}
-
 void remove_node(const io::FleetFiles& files, const std::string& kind, const std::string& name) {
   const std::string leaving = config::tidy(name);
   const auto lists = [&](const config::Fleet& fleet) {
@@ -329,22 +322,29 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   fmt::print("{} serves. {} is draining, and keeps its streams until they end.\n", to, from);
 }
 
-void save_and_export(const io::FleetFiles& files, const std::string& name, const io::Path& folder) {
+// By node's name.
+void save_and_export(const io::FleetFiles& files, const std::map<std::string, io::Path>& folders) {
   const FolderLock lock(files);
   const config::Fleet fleet = files.fleet();
   check_fleet(files, fleet, read_unchecked_state(files));
   const State state = read_state(files);
   const std::vector<Holding> nodes = visit(files, fleet.nodes());
   require_current(state, fleet, nodes);
-  const Holding& held = *std::ranges::find(nodes, fleet.node(name), &Holding::node);
-  require_taken_in(state, fleet, held);
-  require_heard(state, held.node.name);
-  save_edits(files, lock, nodes);
-  // The folder's key has been replaced since, perhaps because it was stolen.
-  if (held.failure == io::kHasAnotherKey) {
-    io::write_files(std::array{files.to_write(key_file_of(name), std::nullopt)});
+  const auto holding = [&](const std::string& name) -> const Holding& {
+    return *std::ranges::find(nodes, fleet.node(name), &Holding::node);
+  };
+  for (const auto& [name, folder] : folders) {
+    require_taken_in(state, fleet, holding(name));
+    require_heard(state, holding(name).node.name);
   }
-  export_node(files, name, folder);
+  save_edits(files, lock, nodes);
+  for (const auto& [name, folder] : folders) {
+    // The folder's key has been replaced since, perhaps because it was stolen.
+    if (holding(name).failure == io::kHasAnotherKey) {
+      io::write_files(std::array{files.to_write(key_file_of(name), std::nullopt)});
+    }
+    export_node(files, name, folder);
+  }
 }
 
 }  // namespace
@@ -395,7 +395,22 @@ void add_nodes(CLI::App& app) {
   const CLI::Option* node = exported->add_option("NAME")->required();
   const CLI::Option* folder = exported->add_option("FOLDER")->required();
   exported->callback([=] {
-    save_and_export(fleet_files(*exported), node->as<std::string>(), folder->as<std::string>());
+    save_and_export(fleet_files(*exported), {{node->as<std::string>(), folder->as<std::string>()}});
+  });
+
+  CLI::App* all_new =
+      app.add_subcommand("export-new", "Export each node that has yet to be, into FOLDER/NAME");
+  const CLI::Option* parent = all_new->add_option("FOLDER")->required();
+  all_new->callback([=] {
+    const io::FleetFiles files = fleet_files(*all_new);
+    std::map<std::string, io::Path> folders;
+    for (const config::Node& each : files.fleet().nodes()) {
+      if (!files.exported(each)) {
+        folders[each.name] = io::Path(parent->as<std::string>()) / each.name;
+      }
+    }
+    save_and_export(files, folders);
+    fmt::print("Exported {} node(s).\n", folders.size());
   });
 
   CLI::App* drained =

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "apps/refractctl/change.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -167,6 +168,8 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     }
     read_metrics(reply.at("metrics"), status);
     const std::string health = reply.at("health");
+    status.is_healthy = health.starts_with("ready\n");
+    status.run = reply.value("run", "");
     if (!standard.state.follows(reply.value("state", ""))) {
       status.state = "ahead";
       status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
@@ -176,7 +179,7 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
       status.state =
           status.drains_anyway && !reply.value("unsaved", "").empty() ? "draining" : "outdated";
       status.detail = *lag + "; run `refractctl apply`";
-    } else if (!health.starts_with("ready\n")) {
+    } else if (!status.is_healthy) {
       status.state = node.draining ? "draining" : "starting";
       status.detail = health.substr(0, health.find('\n'));
     } else if (node.draining) {
@@ -200,6 +203,12 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     status.detail = error.what();
   }
   return status;
+}
+
+NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
+  const FolderLock lock(files);
+  const Standard standard(files);
+  return ask_status(files, standard, standard.fleet.node(name));
 }
 
 std::vector<NodeStatus> survey(const io::FleetFiles& files) {

@@ -16,7 +16,11 @@ struct NodeStatus {
   std::string detail;
   // It is behind the folder, but has its order to drain.
   bool drains_anyway = false;
+  // By its /health, whatever its state.
+  bool is_healthy = false;
   std::string version;
+  // It changes when the daemon restarts.
+  std::string run;
   uint64_t flows = 0;
   // Of a tap that starts no handoff: the flows that would die with it.
   std::optional<uint64_t> gated;
@@ -66,6 +70,9 @@ struct Standard {
 
 NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
                       const config::Node& node);
+
+// While another command is under way, the folder and the node differ.
+NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name);
 
 // Asks every node at once.
 std::vector<NodeStatus> survey(const io::FleetFiles& files);

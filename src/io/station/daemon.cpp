@@ -85,7 +85,8 @@ Daemon::Daemon(FleetFiles files, Keyless keyless)
       profiles_(listed_profiles(files_)),
       seen_(stamps()),
       applied_(files_.hashes()),
-      challenge_(to_hex(system_random().key())) {
+      challenge_(to_hex(system_random().key())),
+      run_(std::to_string(system_random().u64())) {
   survive_broken_invariants();
   const sigset_t signals = awaited_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -213,6 +214,7 @@ Json Daemon::status(const config::Node& self) {
   reply["state"] = files_.state_id();
   reply["switch"] = files_.read(FleetFiles::kSwitchName).value_or("");
   reply["challenge"] = challenge_;
+  reply["run"] = run_;
   return reply;
 }
 

@@ -78,6 +78,8 @@ class Daemon {
   std::atomic<std::shared_ptr<const InForce>> in_force_;
   // A change has to quote this, and renews it, so that a recorded one cannot be replayed.
   std::string challenge_;
+  // Tells this start of the daemon from any other.
+  std::string run_;
 };
 
 }  // namespace refract::io
