@@ -258,4 +258,4 @@ def test_the_status_page_in_a_browser(running, tmp_path):
     assert "2 of 2 taps ready · 1 of 2 relays ready" in shown
     assert '<tr class="down"><td>relay1</td><td>down: no answer' in shown
     assert "The bundle expires on" in shown
-    assert shown.count("<svg") == 3 and "NaN" not in shown
+    assert shown.count("<svg") == 4 and "NaN" not in shown

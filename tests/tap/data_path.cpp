@@ -62,6 +62,10 @@ io::Devices make_sealed_devices() {
     ip link add back mtu 3400 up type bond mode active-backup miimon 20
     ip link set first master back
     ip link set second master back
+    # XDP can send into a bond only if it can into each card, and a veth's far end then needs GRO.
+    ip link set first-far up
+    ethtool -K first-far gro on
+    ip link set first-far down
     until grep -q 'Active Slave: second' /proc/self/net/bonding/back; do sleep 0.1; done)";
   if (std::system(script) != 0) {
     throw Error("cannot make the veths");

@@ -13,6 +13,8 @@ for module in veth tls bonding llc stp bridge; do
   cp "$(find "$kernel" -name "$module.ko*")" "$root/tools/$module.ko"
 done
 cp "$here/second_way.sh" "$root/tools"
+echo '[[gnu::section("xdp")]] int pass(void*) { return 2; }' |
+  clang++-19 -x c++ -target bpf -O2 -c - -o "$root/tools/pass.o"
 cp /bin/busybox "$root/bin"
 cp /bin/dash "$root"
 for program in "$here"/../../build/bin/{tap_test,refractctl,refract-tap,refract-relay} \

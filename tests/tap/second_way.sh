@@ -16,8 +16,8 @@ for way in way0 way1; do
   ip link add $way mtu 3400 type veth peer name $way mtu 3400 netns relay
   ip link set $way master back
   beyond ip link set $way master switch up
-  # XDP can send into a veth only if the far end has GRO.
-  beyond ethtool -K $way gro on
+  # A veth takes frames from XDP_TX at once only if it has a program too.
+  beyond ip link set $way xdp object /tools/pass.o section xdp
 done
 ip link set back up
 ip address add 198.19.0.1/24 dev back
