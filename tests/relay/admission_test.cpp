@@ -158,6 +158,17 @@ TEST_F(AdmissionTest, AShardThatRationsForItsOwnLatenessIsCrowdedThoughItSeemsId
   EXPECT_EQ(step(), 0);
 }
 
+TEST_F(AdmissionTest, ALinesOwnFlowsLeaveRoomForTurnsButOnlyOneForEachTunnel) {
+  const size_t most = settings->self().max_flows;
+  stats.flows = most;
+  stats.tunnels = most / 2;
+  ASSERT_GT(admission.pressure(*settings), 1);
+  stats.in_line = most / 2;
+  EXPECT_EQ(admission.pressure(*settings), 0);
+  stats.flows = most + stats.tunnels;
+  EXPECT_EQ(refusals().back(), Outcome::kFlowLimit);
+}
+
 TEST_F(AdmissionTest, StreamsThatFillTheirBuffersLeaveRoomForOtherUsers) {
   while (admission.has_room_for_stream(*settings, 100)) {
     ++stats.streams;

@@ -39,6 +39,8 @@ constexpr Duration kMaxLagSample = 10ms;
 constexpr size_t kFlowsPerSurplusTunnel = 16;
 // One for each light user of a relay like this one.
 constexpr size_t kFlowsPerSpareFlow = 4;
+// A user who waits for a turn listens by visits that overlap.
+constexpr size_t kFlowsInLine = 2;
 constexpr size_t kFlowsPerSlowHandshake = 8;
 // A silent tunnel holds its place for over a third of the time for which it is kept.
 constexpr size_t kTunnelsPerPlace = 3;
@@ -76,8 +78,12 @@ void Admission::review(const Settings& settings, Instant now) {
   settings.misses().add(misses - std::exchange(misses_added_, misses), now);
 }
 
+// Fewer turns make the line longer, so its flows must not count against the turns. They take the
+// room of the spare flows, of which there is one for each tunnel.
 double Admission::flows(const Settings& settings) const {
-  return part(flows_held(), settings.share(settings.self().max_flows));
+  const size_t spare = places_held() - std::min(spare_flows_, places_held());
+  const size_t of_line = std::min({kFlowsInLine * stats_.in_line, spare, flows_held()});
+  return part(flows_held() - of_line, settings.share(settings.self().max_flows));
 }
 
 double Admission::memory(const Settings& settings, Held held) const {
