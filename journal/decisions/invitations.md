@@ -44,10 +44,10 @@ The measure draws from all samples. `refractctl` leaves out those with no room (
 
 The first runs gave a page to only 90.8% of 120 and 92.5% of 80, where 99% was expected. The lightest sites were the lightest because a visit is one request, which has room for the offer and nothing else.
 Such a client was `connected`, made 40 visits, spent 9 MB, and could never ask for anything. The starter hides this, since some of its twelve visits have room.
-Now a sample must have 200 bytes upward and 2,000 downward by the client's own forecast, and a site of which over a quarter lack that is a last resort. With a new seed, 97.5% of 200 had a page.
+Now a sample must have 200 bytes upward and 2,000 downward by the client's own forecast, and a site of which over a quarter lack that is a last resort. With two new seeds, 97.5% of 200 and all of 120 had a page.
 Links grew by about 100 characters, and on the surveyed bed they now all name the same three sites.
 
 ## Smaller rules
 
-- A client with a link asks for its decoy's share before the bundle, which may be ten times as large. The median client made one visit before its first share, and two from the bundle. The order was not measured alone.
+- A client with a link asks for its decoy's share before the bundle, which may be ten times as large. The median client made one visit before its first share, and two from the bundle; in the second run, two and three. The order was not measured alone.
 - No opt-out's mark matches a sample. So a site that only a link named is dropped when the bundle comes, and not kept as a withdrawn one would be.
