@@ -86,6 +86,8 @@ and the relay answered sooner than the decoy could. It now takes both trips to s
 
 ## What is left
 
+The rule that followed the route's newest flow has since been [replaced](playing-queues.md). This was the state before that.
+
 - Flows that met no queue in their handshake keep a steady round trip, while ordinary ones wander. So they did before. The classifier scores 99.5% on such paths.
 - A successor keeps the distance that the flow started with.
 - A second reader (a model) found two ways to an early answer ([bug 3490](../bugs/fixed/3490-a-queued-flow-is-answered-too-soon.md)). [Bug 3491](../bugs/fixed/3491-a-queue-on-a-rare-longer-path.md) is what remains of them.

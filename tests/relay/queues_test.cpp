@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "known_bug.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -133,6 +135,15 @@ TEST_P(QueuesTest, ReadingsAloneSlowNoRouteWhoseHandshakesAreSteady) {
                    .hello_answered = now});
   }
   EXPECT_EQ(follow_played(played.back).mean, 0);
+}
+
+TEST_P(QueuesTest, AFlowSpeedsUpOnceTheQueueThatItsHandshakeMetHasDrained) {
+  learn();
+  Duration longest{};
+  for (int i = 0; i < 20; ++i) {
+    longest = std::max(longest, play(shake_hands(10ms)).round_trip());
+  }
+  KNOWN_BUG(3420, { EXPECT_LT(longest, 11ms); });
 }
 
 TEST_P(QueuesTest, NoFlowOnARareLongerPathIsAnsweredSoonerThanThatAllows) {

@@ -1,4 +1,4 @@
-# Bug 3491: a queue on a rare longer path can drain into a shorter one (open)
+# Bug 3491: a queue on a rare longer path can drain into a shorter one
 
 **Found by** a second reader (a model), as what the fix of [bug 3490](3490-a-queued-flow-is-answered-too-soon.md) leaves.
 
@@ -9,6 +9,6 @@ It is taken for a queued flow of the shorter path, and follows that path's flows
 
 **Narrowed.** A flow now falls by no more than its own two trips differ. With 38 and 34 ms it stops at 30, where it went to 10. So the error is at most a movement of the queue that the censor has seen on that very flow. With 58 and 34 ms it still falls to 10.
 
-**Not built.** To keep every queued flow at its own trip for life would close it, but such flows would never speed up as real ones do.
+**Fix.** No flow is played nearer than its own quicker trip, and a queue's spread is no longer taken for jitter, which had hidden longer paths too. That [costs the classifier's score](../../decisions/playing-queues.md) about six points on queued paths.
 
-**Test,** expected to fail: `DistancesTest.NorDoesOneOnALongerPathThatFewFlowsHaveTaken`.
+**Tests.** `DistancesTest.NorDoesOneOnALongerPathThatFewFlowsHaveTaken`, `QueuesTest.NoFlowOnARareLongerPath*` and `.NorIsOneWhosePathHasAQueueOfItsOwn`.

@@ -20,5 +20,7 @@ A flow that is under way keeps its distance, since its decoy is silent and nothi
 
 **Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength`, `NorIsOneThatHasBecomeALittleLonger` and `NorOneThatHasGrownByLessThanAMillisecond`. `DistancesTest.AWayThatHasGrownByLessThanItsJitter*` is expected to fail.
 
+Jitter is now played only up to 1 ms, which bounds that error.
+
 **Since then** such flows are played at their own trips and no longer stay plain ([queued paths](../../decisions/queued-paths.md)). That brought [bug 3491](../fixed/3491-a-queue-on-a-rare-longer-path.md).
 Without timestamps, a SYN-ACK that answers an earlier SYN can hide from its own flow that the way has just grown.

@@ -14,3 +14,5 @@
 
 **The second lead, tried.** On a small seat a young stream bought no visit. The test's five pages take 20 flows, where listening takes 12. With young meaning 10 s they took 21, and with 45 s 17, against 11.
 In both a new chat's line missed its 5 s. [Refusing early](../fixed/1520-a-deadline-that-moved.md) lost too.
+
+**Where flows are what is short,** the line's own flows [no longer count](../../decisions/room-elsewhere.md#a-crash-at-peak) against the turns. Time and the backplane are as before.

@@ -6,6 +6,6 @@
 
 **Cause.** A queue on the way to the decoys makes flows lose their races. No seat follows that queue, so clients fall back on the back-off of [bug 16](0016-admitted-users-time-out.md).
 
-**Lead, untried.** Count that queue as pressure.
+**Since then** such flows are [played](../../decisions/queued-paths.md), and late handoffs [are pressure](../../decisions/room-elsewhere.md). The design load has not been run again with the second.
 
 **Test.** `BackOffTest.AnAdmittedUsersPagesLoad*` is the expected failure for one such user. `./run bench design_load` shows the whole.

@@ -2,10 +2,10 @@
 
 **Found by** the classifier, when it first judged [queued paths](../../decisions/queued-paths.md#the-classifier): 99.9% at 5b999a08, and 99.5% once such flows were no longer refused. On calm paths it scores 77%.
 
-**Cause,** inferred from the strongest feature, the spread of the server's clock against arrival times. An ordinary flow's packets each wait in the queue of the moment. A relay's do not cross that queue.
-Most flows keep one distance for life, and the others change only when the shard sees another handshake.
+**Mended in part.** Taps now measure the queues, and relays [play them](../../decisions/playing-queues.md). A small run with libcurl fell from 98.8% to 88.4%, and one with another shape of queue did not fall.
 
-**Lead.** A gate sees the queue all the time, in the timestamps of the decoy's ordinary flows. It could report that to relays, and every flow could follow it. That changes the backplane's messages.
-The way out and the way back need separate figures, since only the second shows against the server's timestamps. Following the shard's own handshakes is too sparse, and on a calm path one stall would delay every flow.
+**What is left.** A flow is never answered sooner than its own handshake was, since that may have been on a longer path ([bug 3491](../fixed/3491-a-queue-on-a-rare-longer-path.md)). An ordinary flow mostly is, once the queue has drained.
 
-**Test,** expected to fail: `TooSoon.ACalmFlowSlowsDownOnceAllOthersMeetAQueue`.
+**Lead.** The decoy's silenced answer to the request is a third trip of the flow's own, and could lower its floor safely.
+
+**Test,** expected to fail: `QueuesTest.AFlowSpeedsUpOnceTheQueueThatItsHandshakeMetHasDrained`.
