@@ -89,7 +89,7 @@ In the lab, c083da61 and 6d98ef5d added a part to the promise check: 25 kills of
 | 540 owned flows and 24 plain ones "stalled" | The checker takes a silence of 25 s for a death, and these sites' real visits idle for 60 to 75 s. All 540 were closed by a FIN from the server's side, 512 of them after a succession, and none was reset in life. They were not held against their scripts |
 | Two plain sockets closed by the server at once | TigerVNC had blacklisted its own proxy, probably for our plain sockets, which never log in. **That locks real visitors out too** |
 | Two plain visits to `radio` with no answer | The client closed 0.2 s after its request, probably as the recording had. Not traced |
-| 281 packets to the origin or the resolver | Probably from the ordinary readers' Chromium. Not traced |
+| 281 packets to the origin or the resolver | The ordinary readers' Chromium, and no leak: [bug 3700](../bugs/fixed/3700-the-visitors-lookups-passed-for-a-leak.md) |
 
 The part was removed, since its judge cannot tell a scripted pause from a death. It needs the script, or a limit taken from each site's recordings. The classifier has not scored sockets: a browser makes one in minutes, and a score needs thousands.
 

@@ -29,6 +29,8 @@ FLAGS = [
     "--disable-web-security", "--disable-background-timer-throttling",
     # No tab shows anything, and each would start a second renderer that it never uses.
     "--disable-features=SpareRendererForSitePerProcess,PaintHolding",
+    # It asks for its maker's hosts whatever is turned off, which the censor would count as a leak.
+    "--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE *.example",
 ]
 _MOST_TABS = 64
 _LONGEST_VISIT_SECONDS = 60

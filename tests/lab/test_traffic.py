@@ -11,10 +11,11 @@ from typing import Any, Iterator
 import numpy as np
 import pytest
 
-from lab import session
+from lab import censor, session
 from lab.plan import STANDARD_DECOYS, Options
 from lab.runtime import Lab, run
 from lab.traffic import LAB_WEB
+from lab.traffic.ordinary import visitor_command
 
 
 @pytest.fixture(scope="module")
@@ -49,6 +50,15 @@ def test_each_visit_is_one_connection_with_the_right_bytes(lab: Lab) -> None:
                                         "--decoy", *decoys]))
     assert {visit["decoy"] for visit in made} == set(decoys)
     assert {(visit["ok"], visit["connections"]) for visit in made} == {(True, 1)}
+
+
+def test_chromiums_ordinary_visits_look_up_no_name() -> None:
+    """The censor would count that as the product's leak."""
+    options = Options(clients=1, product=False, decoys=("files",), persona="chromium")
+    with session.running("lookups", options) as lab:
+        visit = [*visitor_command(lab, ["files"], 1, 2, "client0"), "--visits", 4]
+        assert [made["ok"] for made in lines(lab.output("client0", visit))] == [True] * 4
+        assert censor.blocked_packets(lab) == 0
 
 
 def test_a_visitor_that_is_held_up_overlooks_no_answer(lab: Lab, tmp_path: Path) -> None:
