@@ -49,7 +49,7 @@ That may be the whole gap, since Firefox missed as widely with Shadowsocks, but 
 
 ## The first runs
 
-All are of the programs of f4a0e776, on five shared cores. [docs/performance.md](../../docs/performance.md#real-browsers) has seed 5802. Seeds 5801 and 5803 had the tuning sites. Medians on the good link, Chromium and then Firefox:
+All are of the programs of f4a0e776, on five shared cores. [A later entry](../runs/browsers.md#the-first-run-on-a-starved-host) has seed 5802. Seeds 5801 and 5803 had the tuning sites. Medians on the good link, Chromium and then Firefox:
 
 | Seed | Withheld | Direct | Shadowsocks | Five decoys | Surveyed | Note |
 |---|---|---|---|---|---|---|

@@ -1,0 +1,66 @@
+# Real browsers, before and after the learned forecast
+
+Subject: Scale, and versions compared
+
+`./run bench pages --only browsers --held-out`, with the plain relay and the Chromium persona, on eight cores of a busy 32-core Xeon VM whose host withheld none. *Before* is 1f7e10b9, which schedules as 5b999a08 does.
+*After* is 7a5b1229, with [the forecast](../decisions/page-forecast.md). Its first run lacked only that commit's own clause on frozen flows. Nothing was fitted to these pages or seeds.
+Both versions played the same recordings of the five decoys, and the same survey.
+
+## The good link
+
+Seed 6201 ran the new programs first, and 6202 the old ones, with six users for each browser. Each row pools 96 loads, and none failed.
+
+| Browser | Way | | Median, s | Against direct: both; each seed | Cold; cached, against direct | Slowest, s | MB | Flows |
+|---|---|---|---|---|---|---|---|---|
+| Chromium | Direct | | 1.03 | | 1.7 s; 0.7 s | 4.1 | 2.23 | |
+| | Five | Before | 2.78 | 2.69; 2.21, 2.84 | 2.4; 2.3 | 13.0 | 4.59 | 13 |
+| | | After | 1.84 | **1.78**; 1.55, 1.85 | 1.9; 2.0 | 6.6 | 4.63 | 14 |
+| | Surveyed | Before | 3.01 | 2.92; 2.58, 2.99 | 2.8; 2.5 | 12.2 | 5.30 | 73 |
+| | | After | 2.17 | **2.10**; 2.07, 2.14 | 2.3; 2.4 | 9.7 | 4.86 | 45 |
+| Firefox | Direct | | 1.04 | | 1.6 s; 0.7 s | 3.9 | 2.25 | |
+| | Five | Before | 2.34 | 2.25; 2.29, 2.20 | 2.2; 2.4 | 10.8 | 4.60 | 13 |
+| | | After | 1.89 | **1.82**; 1.90, 1.74 | 1.7; 2.0 | 6.1 | 4.81 | 14 |
+| | Surveyed | Before | 2.48 | 2.38; 2.46, 2.39 | 2.4; 2.5 | 7.8 | 5.40 | 66 |
+| | | After | 2.28 | **2.19**; 2.27, 2.23 | 2.6; 2.1 | 9.1 | 5.08 | 46 |
+
+The median falls between the cold pages and the cached ones, so it swings. The geometric mean fell by 25% and 18% on the five decoys. On surveyed sites it fell by 14% for Chromium, and **rose by 2% for Firefox,** whose gain went into fewer flows.
+
+An earlier run of the old programs on the five decoys, with seed 6101, gave 2.65 and 2.17 times the direct time.
+
+## The poor link
+
+Seed 6201, with 16 loads a row. All five labs, and some lab tests, shared the cores. Each cell is before, and then after.
+
+| | Direct, s | Median, s | Slowest, s | MB | Flows |
+|---|---|---|---|---|---|
+| Chromium, five | 9.7 | 8.7; 6.8 | 53; 63 | 4.6; 4.8 | 16; 16 |
+| Chromium, surveyed | | 13.1; 11.5 | 65; 57 | 5.6; 4.7 | 79; 56 |
+| Firefox, five | 11.3 | 7.6; 7.3 | 46; 50 | 4.3; 4.9 | 13; 15 |
+| Firefox, surveyed | | 9.8; 8.7 | 64; 62 | 5.5; 5.2 | 88; 69 |
+
+One load failed, and it was a direct one: after a page of 12 MB, an image was not in Firefox's cache. So that symptom, which the first run had too, needs no proxy.
+Whether the request or the cache failed is not known, since the record did not keep the request. It now does.
+
+## The first run, on a starved host
+
+This was one run, with `--held-out --users 2 --seed 5802`, of the programs of commit f4a0e776, with the plain relay. All four ways shared five cores of an Intel Xeon VM.
+**Its host withheld 15 to 21% of them, so the times are rough, and the slowest loads show mostly that.** A good link's row has 48 loads and a poor one's 16, so p99 is the slowest load.
+
+| Link | Browser | Way | Median, s | Against direct | Cold; cached, s | p99, s | MB a page | Flows a page |
+|---|---|---|---|---|---|---|---|---|
+| Good | Chromium | Direct | 1.28 | | 2.2; 0.9 | 6 | 2.1 | |
+| | | Shadowsocks | 1.39 | 1.09x | 2.2; 0.9 | 7 | 2.1 | |
+| | | Five decoys | 4.04 | 3.15x | 5.9; 2.5 | 28 | 5.3 | 14 |
+| | | Surveyed | 3.70 | 2.88x | 6.4; 2.5 | 37 | 5.2 | 78 |
+| Good | Firefox | Direct | 1.49 | | 1.9; 0.8 | 7 | 2.2 | |
+| | | Shadowsocks | 1.36 | 0.92x | 1.6; 0.8 | 7 | 2.2 | |
+| | | Five decoys | 2.90 | 1.95x | 4.9; 2.0 | 29 | 5.0 | 15 |
+| | | Surveyed | 2.74 | 1.84x | 4.9; 1.9 | 35 | 5.3 | 79 |
+| Poor | Chromium | Direct | 11.19 | | 17.9; 4.8 | 72 | 2.5 | |
+| | | Shadowsocks | 9.24 | 0.83x | 17.2; 5.0 | 82 | 2.5 | |
+| | | Five decoys | 16.10 | 1.44x | 16.1; 7.5 | 148 | 6.5 | 23 |
+| | | Surveyed | 14.12 | 1.26x | 32.3; 8.8 | 1 failed | 9.0 | 131 |
+| Poor | Firefox | Direct | 10.59 | | 15.5; 7.0 | 68 | 2.6 | |
+| | | Shadowsocks | 8.44 | 0.80x | 8.4; 7.9 | 82 | 2.6 | |
+| | | Five decoys | 17.06 | 1.61x | 17.1; 5.4 | 133 | 6.8 | 22 |
+| | | Surveyed | 11.71 | 1.11x | 22.0; 6.6 | 86 | 7.1 | 91 |
