@@ -29,7 +29,7 @@ _BY_ADDRESSES, _WITH_PROTOCOL = 0b011, 0b111
 _CUSTOM_HASH = 3
 
 
-def _program(name: str) -> Path:
+def program(name: str) -> Path:
     """The package is only unpacked, since installing it would start a router on this machine."""
     unpacked = CACHE / "bird2"
     with locked(CACHE / "bird2.lock"):
@@ -50,7 +50,7 @@ def _socket(lab: Lab, router: Host) -> Path:
 
 
 def _ask(lab: Lab, router: Host, command: str) -> str:
-    return lab.output(router, [_program("birdc"), "-s", _socket(lab, router), command])
+    return lab.output(router, [program("birdc"), "-s", _socket(lab, router), command])
 
 
 def _address(router: Host, link: int, family: int) -> str:
@@ -115,7 +115,7 @@ def _start(lab: Lab, router: Host) -> None:
 def launch(lab: Lab, router: Host) -> None:
     _socket(lab, router).unlink(missing_ok=True)
     # A router that waits for a core takes its links for dead.
-    lab.spawn(router, JOB, ["nice", "-n", -10, _program("bird"), "-f",
+    lab.spawn(router, JOB, ["nice", "-n", -10, program("bird"), "-f",
                             "-c", _config_file(lab, router), "-s", _socket(lab, router)])
     lab.wait_for(router, JOB, _socket(lab, router).exists)
 
