@@ -35,7 +35,7 @@ class FrameReader {
 // Fills a plain visit's records once the real decoy has accepted its upgrade.
 //
 // A message of ours would reach the site's program, as a line in its chat or a key pressed. So each
-// is replaced by Pongs of the same size, which any server must ignore (RFC 6455, section 5.5.3).
+// is replaced by Pongs of the same size, which are no messages (RFC 6455, section 5.5.3).
 class FrameWriter {
  public:
   explicit FrameWriter(crypto::Random& random) : random_(random) {}
