@@ -9,7 +9,8 @@ from lab.runtime import Lab
 # A client with only IPv6 asks its resolver for this name while no relay answers (RFC 7050). The
 # name of a DNS query begins 20 bytes into its UDP packet.
 _NAT64_NAME = b"\x08ipv4only\x04arpa\x00"
-_NAT64_QUERY = f"udp dport 53 @th,160,{8 * len(_NAT64_NAME)} 0x{_NAT64_NAME.hex()}"
+_NAT64_QUERY = ("meta nfproto ipv6 udp dport 53"
+                f" @th,160,{8 * len(_NAT64_NAME)} 0x{_NAT64_NAME.hex()}")
 
 
 def start(lab: Lab) -> None:
@@ -44,7 +45,7 @@ def lifted(lab: Lab) -> Iterator[None]:
 
 def blocked_packets(lab: Lab) -> int:
     """Packets that clients have sent straight to the origin, which is also their resolver. Only
-    the search for a NAT64 is left out, since it names nothing of a user's."""
+    the search for a NAT64 over IPv6 is left out, since it names nothing of a user's."""
     listing = lab.output(lab.plan.censor, "nft --json list counter inet censor blocked".split())
     return int(json.loads(listing)["nftables"][-1]["counter"]["packets"])
 

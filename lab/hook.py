@@ -21,6 +21,7 @@ class TakenBack(NamedTuple):
     """From when the carrier took a link back until its tap had been recalled."""
 
     tap: str
+    closed_ns: int  # from when the tap has missed flows
     start_ns: int
     end_ns: int
 
@@ -69,7 +70,13 @@ def changes(lab: Lab) -> list[tuple[int, str, str]]:
 
 
 def taken_back(lab: Lab) -> list[TakenBack]:
-    history = changes(lab)
-    return [TakenBack(tap, when, next((later for later, other, _ in history[index + 1:]
-                                       if other == tap), _NEVER))
-            for index, (when, tap, state) in enumerate(history) if state == "taken-back"]
+    history, found = changes(lab), []
+    closed: dict[str, int] = {}
+    for index, (when, tap, state) in enumerate(history):
+        closed.setdefault(tap, when)
+        if state == "open":
+            del closed[tap]
+        elif state == "taken-back":
+            end = next((later for later, other, _ in history[index + 1:] if other == tap), _NEVER)
+            found.append(TakenBack(tap, closed[tap], when, end))
+    return found

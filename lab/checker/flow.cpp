@@ -144,6 +144,9 @@ void Flow::client_sent(const Packet& packet) {
   const std::optional<Packet>& heard = headers_.last();
   answers_.client_sent(packet);
   check_silence(packet.time);
+  if (packet.has(kSyn)) {
+    last_syn_ = packet.time;
+  }
   if (packet.has(kFin | kRst)) {
     if (heard && packet.time - heard->time > kLongestPause && !events_.contains("client_fin") &&
         !events_.contains("client_rst")) {
@@ -320,6 +323,7 @@ nlohmann::json Flow::finish(Time now) {
           {"decoy_ip", decoy_.address_text()},
           {"decoy_port", decoy_.port},
           {"start_ns", start_},
+          {"last_syn_ns", last_syn_},
           {"end_ns", last_},
           {"client_isn", client_base_},
           {"server_isn", server_base_.value_or(0)},

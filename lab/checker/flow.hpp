@@ -83,6 +83,7 @@ class Flow {
   Endpoint client_;
   Endpoint decoy_;
   Time start_;
+  Time last_syn_ = start_;
   Time last_;
   Transit up_;
   Transit down_;

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from functools import cache
 from operator import attrgetter
 
-from lab.backplane import Handoff, Kind, Step
+from lab.backplane import Handoff, Step
 from lab.pcap import FlowKey
 from lab.plan import CENSOR_TO_TAP, Host
 from lab.promises.record import Record, Row
@@ -24,6 +24,8 @@ _SUCCESSION, _SLOWEST_NOTICE = 36 * SECOND // 10, SECOND
 _CATCHING_UP = SECOND
 # One that has been started has its routes again after this long, and so has a router.
 _ROUTES_RETURN = 5 * SECOND
+# A tap keeps an entry for so long at least after the last packet that it saw.
+_LINGER = 10 * SECOND
 
 
 def key_of(flow: Row) -> FlowKey:
@@ -62,11 +64,13 @@ class History:
         return {self._route(index, *ends) for index in self._span(start, end)}
 
     def is_not_hidden(self, flow: Row, until: int) -> bool:
-        """The route moved off the taps, or onto a link that was taken back from a warden."""
+        """The route moved off the taps, or onto a link that was taken back from a warden, and
+        whose tap has missed the flow or has had the time to forget it."""
         start = flow["start_ns"]
         return any(not taps.down or not taps.up for taps in self.routes(flow, start, until)) or any(
             link.tap in (*taps.up, *taps.down) for link in self._record.taken_back
             if start < link.start_ns < until
+            and (link.closed_ns < flow["last_syn_ns"] or link.closed_ns + _LINGER < until)
             for taps in self.routes(flow, link.start_ns, min(link.end_ns, until)))
 
     def met_dark_link(self, flow: Row) -> bool:
@@ -75,8 +79,8 @@ class History:
         start, end = flow["start_ns"], flow["end_ns"]
         spans = [(fault.host, fault.start_ns, fault.end_ns + _ROUTES_RETURN)
                  for fault in self._record.faults if fault.how and fault.kind in ("wipe", "router")]
-        spans += [(tap, began, ended + _ROUTES_RETURN)
-                  for tap, began, ended in self._record.taken_back]
+        spans += [(link.tap, link.start_ns, link.end_ns + _ROUTES_RETURN)
+                  for link in self._record.taken_back]
         return any(self._record.plan.host(host) in self._record.plan.routers
                    or any(host in (*taps.up, *taps.down)
                           for taps in self.routes(flow, max(start, began), min(end, ended)))
@@ -85,16 +89,13 @@ class History:
     def route_group(self, flow: Row) -> set[str]:
         return {tap.name for tap in self._record.plan.route_group(self.hosts[flow["client_ip"]])}
 
-    def lacked_a_tap(self, flow: Row, handoff: Handoff) -> bool:
+    def lacked_a_tap(self, flow: Row, won: Step) -> bool:
         """One that could carry the flow was off the backplane from its start to its claim.
 
         A warden may stand in for one that no route has crossed since the flow's last SYN.
         """
-        won, hello = handoff.owners[1], handoff.steps.get(Kind.TAGGED)
         span = self._conditions(flow["start_ns"], won.time_ns)
-        syns = [each for each in flow["events"].get("client_timeout", [])
-                if hello and each < hello.time_ns]
-        crossed = {tap for each in self._conditions(max([flow["start_ns"], *syns]), won.time_ns)
+        crossed = {tap for each in self._conditions(flow["last_syn_ns"], won.time_ns)
                    for taps in each.chosen.values() for tap in taps}
         return any(all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
                        for each in span)

@@ -160,7 +160,7 @@ class FlowJudge:
         self._verdict.counts["handoffs"] += 1
         self._count_outcome("handoffs", flow)
         self._verdict.counts["moved"] += len(handoff.owners) > 1
-        if self._history.lacked_a_tap(flow, handoff):
+        if self._history.lacked_a_tap(flow, won):
             self._verdict.note("unwatched", flow)
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):

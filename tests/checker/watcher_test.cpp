@@ -234,6 +234,15 @@ TEST_F(WatcherTest, AClientThatRepeatsItselfTimedOut) {
   EXPECT_THAT(events(), ElementsAre("client_timeout", "heard_before_timeout"));
 }
 
+TEST_F(WatcherTest, TellsARepeatedSynFromARepeatedHello) {
+  const Packet syn = up(0, "", kSyn);
+  carry_up(syn);
+  carry_up(up(1, "hello"));
+  carry_up(up(1, "hello"));
+  events();
+  EXPECT_EQ(reports_[0]["last_syn_ns"], syn.time);
+}
+
 TEST_F(WatcherTest, AFlowWhoseFirstSynCameBeforeTheWatchIsNotJudged) {
   ++client_.port;
   const Packet syn_ack = down(0, "", kSyn | kAck);

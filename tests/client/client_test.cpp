@@ -45,8 +45,9 @@ TEST_F(ClientTest, AShortRequestThatHalfClosesAtOnceIsNotLeftToTrickle) {
   const size_t bought = flows();
   client_.write(id, as_bytes("GET /"), world_.now());
   client_.finish(id, world_.now());
-  EXPECT_TRUE(world_.run(1s, [&] { return programs_[id].heard == "GET /"; }));
-  EXPECT_GT(flows(), bought);
+  world_.run(20ms);
+  EXPECT_GT(flows(), bought) << "at once, and not when the next listener is due";
+  EXPECT_TRUE(world_.run(980ms, [&] { return programs_[id].heard == "GET /"; }));
 }
 
 TEST_F(ClientTest, FetchesProfilesTokensAndSilencedTickets) {

@@ -56,7 +56,7 @@ TEST(Bundle, IsFoundInACopiedMessage) {
   const std::string text = sign_bundle(sample(), kSigningKey);
   const auto lines = absl::StrSplit(text, absl::ByLength(60));
   for (const std::string& message :
-       {text, "For Refract: use this\n" + text + ".\n",
+       {text, fmt::format("{0}\n{0}", text), "For Refract: use this\n" + text + ".\n",
         "```text\n" + text + "\n```\nSent from my phone",
         "> " + absl::AsciiStrToUpper(absl::StrJoin(lines, "\n> ")) + "\n-- \nAna",
         absl::StrJoin(lines, "\n\nMina, [09.01.2027 22:10]\n"),

@@ -80,6 +80,8 @@ TEST(Shares, AreSmallAndHoldEachRecordingOnce) {
 // Relays of two versions must cut the same, and must play what clients have stored.
 TEST(Shares, KeepTheirIds) {
   Profile listed = large(200);
+  listed.version = 7;
+  EXPECT_EQ(shares_of_listed(listed).at(2).profile.id, 4121245648U);
   listed.version = 5;
   EXPECT_EQ(shares_of_listed(listed).at(2).profile.id, 1714250083U);
   const Profile old =

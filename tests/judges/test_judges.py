@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 
 from lab.backplane import Handoff, Kind, Step
+from lab.hook import TakenBack
 from lab.labels import Logged
 from lab.pcap import FlowKey
 from lab.plan import Options, Plan
@@ -15,7 +16,7 @@ from lab.promises.judge_streams import judge_streams
 from lab.promises.record import Record, Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
-from lab.routes import Conditions, route
+from lab.routes import Conditions, pair_name, route
 
 PLAN = Plan(Options(clients=2))
 KEY = FlowKey(PLAN.clients[0].ipv4, 40000, PLAN.decoys[0].ipv4, 443)
@@ -24,14 +25,15 @@ DIED = "died_without_cause"
 CLOSED = {"client_fin": [14 * S], "server_fin": [15 * S]}
 
 
-def record(**fields: Any) -> Record:
+def record(plan: Plan = PLAN, **fields: Any) -> Record:
     empty: Row = {"flows": [], "totals": {"end_ns": 99 * S}, "handoffs": {}, "proxy_flows": {},
                   "apps": {}, "origin": [], "faults": [], "conditions": [(0, Conditions())]}
-    return Record(PLAN, **{**empty, **fields})
+    return Record(plan, **{**empty, **fields})
 
 
 def facts(events: Row, **fields: Any) -> Row:
     return {**KEY._asdict(), "start_ns": 10 * S, "end_ns": 15 * S, "client_isn": 1,
+            "last_syn_ns": fields.get("start_ns", 10 * S),
             "server_isn": 2**32 - 1, "decoy_heard": 100, "decoy_heard_until_ns": 10 * S,
             "handoff_offset": 150, "server_sent": 200, "server_acknowledged": 200,
             "last_spoken_ns": 12 * S, "quickest_ack_ns": S, "quickest_reset_ns": S,
@@ -431,6 +433,28 @@ def test_a_nameless_stream_is_excused_only_by_a_flow_that_could_have_opened_it(
 def test_no_flow_is_taken_over_while_a_tap_is_away(back: float, expected: list[str]) -> None:
     history = [(0, Conditions(cut=["tap1"])), (int(back * S), Conditions())]
     assert flow_violations("owned", CLOSED, conditions=history) == expected
+
+
+@pytest.mark.parametrize("last_syn, expected", [(10, ["unwatched"]), (10.6, [])])
+def test_a_warden_stands_in_only_for_a_tap_that_the_last_syn_could_not_cross(last_syn, expected):
+    plan = Plan(Options(clients=2, routed=True, warden="drains"))
+    history = [(int(since * S), Conditions(cut=["tap1"], chosen={
+        pair_name(plan.clients[0], plan.decoys[0]): [tap, tap]}))
+        for since, tap in ((0, "tap1"), (10.3, "tap0"))]
+    # If that is no SYN, the hello was sent again.
+    flow = facts({**CLOSED, "client_timeout": [int(10.6 * S)]}, last_syn_ns=int(last_syn * S))
+    steps = {Kind.TAGGED: Step(int(10.7 * S), "tap0", "relay0")}
+    handoff = Handoff(KEY, 1, steps, {1: Step(11 * S, "tap0", "relay0")}, 99)
+    verdict = Verdict()
+    judge_flows(record(plan, flows=[flow], handoffs={(KEY, 1): handoff}, conditions=history),
+                verdict)
+    assert list(verdict.violations) == expected
+
+
+@pytest.mark.parametrize("closed, expected", [(9, []), (11.5, ["leak"])])
+def test_a_link_that_is_taken_back_excuses_only_flows_that_its_tap_missed(closed, expected):
+    links = [TakenBack(tap.name, int(closed * S), 12 * S, 20 * S) for tap in PLAN.taps]
+    assert flow_violations("owned", {**CLOSED, "leak": [13 * S]}, taken_back=links) == expected
 
 
 def test_a_leak_through_a_tap_that_was_cut_off_has_no_excuse() -> None:

@@ -51,10 +51,11 @@ def test_the_censor_blocks_only_the_origin(lab: Lab, client: str) -> None:
     assert fetch(lab, "abroad", "cdn.blocked.example") == 0
 
 
-@pytest.mark.parametrize("name, counted", [
-    ("ipv4only.arpa", 0), ("blocked.example", 1), ("ipv4only.arpa.blocked.example", 1)])
+@pytest.mark.parametrize("name", [
+    "ipv4only.arpa", "blocked.example", "ipv4only.arpa.blocked.example"])
 @pytest.mark.parametrize("client, family", [("client0", "ipv4"), ("client3", "ipv6")])
-def test_every_lookup_is_a_leak_but_the_search_for_a_nat64(lab, client, family, name, counted):
+def test_every_lookup_is_a_leak_but_the_search_for_a_nat64(lab, client, family, name):
+    counted = (family, name) != ("ipv6", "ipv4only.arpa")
     before = censor.blocked_packets(lab)
     ask = f"dig +tries=1 +time=1 @{getattr(lab.plan.origin, family)} {name} AAAA || true"
     assert "ANSWER SECTION" not in lab.output(client, ["sh", "-c", ask])

@@ -199,13 +199,14 @@ TEST_F(DistancesTest, AQueueOnTheLongerOfTwoPathsNeverDrainsIntoTheShorter) {
   }
   EXPECT_EQ(play(38ms, 34ms).value().delay, 34ms);
   EXPECT_EQ(play(58ms, 34ms).value().delay, 34ms);
+  EXPECT_EQ(play(18ms, 14ms).value().delay, 14ms);
 }
 
 TEST_F(DistancesTest, NorDoesOneOnALongerPathThatFewFlowsHaveTaken) {
   feed(100, 10ms, 300us);
   feed(3, 30ms, 300us);
-  EXPECT_GT(play(38ms, 34ms).value().delay, 29ms);
-  EXPECT_GT(play(58ms, 34ms).value().delay, 29ms);
+  EXPECT_EQ(play(38ms, 34ms).value().delay, 34ms);
+  EXPECT_EQ(play(58ms, 34ms).value().delay, 34ms);
 }
 
 TEST_F(DistancesTest, OneShortTripMayBeACopysAndShortensNoWay) {

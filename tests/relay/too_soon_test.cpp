@@ -104,6 +104,8 @@ TEST_F(TooSoon, AQueuedFlowDoesNotSpeedUpWithOtherFlows) {
   EXPECT_EQ(first_answer(queued), 18ms);
   offer_with_echo(kSynStamp, 13ms, 13ms);
   EXPECT_EQ(time_to_answer(queued), 18ms);
+  offer_with_echo(kSynStamp, 4ms, 4ms);
+  EXPECT_EQ(time_to_answer(queued), 18ms);
 }
 
 TEST_F(TooSoon, ACalmFlowIsNotHeldUpByAnothersQueue) {

@@ -130,7 +130,7 @@ TEST(Voice, MayCloseBeforeItHasSeenTheClientsFin) {
     early += (flags_of(last.back()) & tcp::kFin) == 0;
     talk.from_client({});
   }
-  EXPECT_GT(early, 4);
+  EXPECT_GT(early, 16);
 }
 
 TEST_F(VoiceTest, ABadRecordDrawsAnAlertAndAClose) {

@@ -79,7 +79,7 @@ TEST(Overload, NothingLeaksAndNoByteIsWrongWhenTapsHoldAcksOnAFullBackplane) {
     EXPECT_THAT(report.violations, testing::IsEmpty());
     EXPECT_GT(report.counts["datagrams in the last busy second: Collected"], 0);
     EXPECT_GT(report.counts["datagrams that a full backplane dropped"], 0);
-    EXPECT_GT(report.counts["bytes: users'"], 100'000);
+    EXPECT_GT(report.counts["bytes: users'"], 200'000);
   }
 }
 

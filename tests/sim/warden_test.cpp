@@ -280,6 +280,9 @@ TEST_P(Safeguard, IsNeeded) {
   std::vector<std::string> found;
   for (uint64_t seed = 1; found.empty() && seed <= 5; ++seed) {
     found = violations(GetParam().plant, seed);
+    if (seed > 1) {
+      EXPECT_THAT(violations(Plant::kNone, seed), IsEmpty()) << seed;
+    }
   }
   EXPECT_THAT(found, Contains(HasSubstr("P1")));
 }
