@@ -41,6 +41,23 @@ Seed 6201, with 16 loads a row. All five labs, and some lab tests, shared the co
 One load failed, and it was a direct one: after a page of 12 MB, an image was not in Firefox's cache. So that symptom, which the first run had too, needs no proxy.
 Whether the request or the cache failed is not known, since the record did not keep the request. It now does.
 
+## Other uses
+
+One run each, old and new side by side on four cores each: `./run bench pages --beds symmetric --visits 120 --seed 6203`. Here *after* is 40a68868, which also [keeps downloads within a NAT's ports](../decisions/own-line.md).
+
+| | Before | After |
+|---|---|---|
+| `lab-web`, 64 pages: median; against direct | 2.54 s; 1.46 | 2.60 s; 1.42 |
+| Its wire for each useful byte; flows; slowest page | 1.99; 12.5; 12.9 s | 1.99; 11.9; 15.0 s |
+| scp of 20 MB, six users at most, Mbit/s; wire | 14.9; 1.45 | **13.2**; 1.42 |
+| git clone | 16.7; 1.50 | **11.5**; 1.26 |
+| Video: start; stalls in six; wire | 2.05 s; 0; 2.59 | 1.92 s; 0; 2.44 |
+
+Directly, scp and git had 31 to 36 Mbit/s, so they are the worst gap, and it grew. In the model a copy within a window had 25.3 Mbit/s both before and at 7a5b1229, and 23.5 at 40a68868 for 6% less wire.
+So the price on a download's flows is the suspect, but that was not traced in the lab. apt and Tor were not timed.
+
+On mixed routes only the model was run, with 384 loads of Chromium's tuning pages. The median went from 3.01 s to 2.10 on the five decoys, for 5% more wire, and from 2.97 s to 2.47 on surveyed sites, with 54 flows in place of 77.
+
 ## The first run, on a starved host
 
 This was one run, with `--held-out --users 2 --seed 5802`, of the programs of commit f4a0e776, with the plain relay. All four ways shared five cores of an Intel Xeon VM.
