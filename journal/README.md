@@ -28,9 +28,11 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 - [Starting flows on a busy link](decisions/busy-link.md)
 - [Profiles from a busy machine](decisions/busy-recordings.md)
+- [Counts in the product](decisions/counts.md)
 - [Cover's corner cases](decisions/cover-corner-cases.md)
 - [Cover: what a flow plays](decisions/cover.md)
 - [Keeping the decoy's socket alive](decisions/live-decoy.md)
+- [WebSockets, and finding a site's long connections](decisions/long-connections.md)
 - [Pools, batches and shares](decisions/shares.md)
 - [Visits from a model of the site](decisions/site-model.md)
 - [Steering visits by the user's need](decisions/steering.md)
@@ -45,6 +47,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Refusing before degrading](decisions/overload.md)
 - [A relay's own trouble passed for the destination's](decisions/own-trouble.md)
 - [A new tunnel after a crash](decisions/recovery.md)
+- [Late handoffs, room elsewhere, and a crash at peak](decisions/room-elsewhere.md)
 - [Seats: sharing a station that is too small](decisions/seats.md)
 - [Slow is not dead](decisions/slow-relays.md)
 - [Finishing a dead relay's flows](decisions/succession.md)
@@ -55,6 +58,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Following the decoy in a closed loop](decisions/closed-loop.md)
 - [Tells that need no classifier](decisions/limits-and-rough-paths.md)
 - [Personas' corner cases](decisions/persona-corner-cases.md)
+- [Playing other people's queues](decisions/playing-queues.md)
 - [Playing a flow that has met a queue](decisions/queued-paths.md)
 - [Sending when the decoy would](decisions/relay-timing.md)
 - [Stock servers](decisions/stock-servers.md)
@@ -71,6 +75,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Telling the price](decisions/prices.md)
 - [The operator's "no" is one log that only grows](decisions/refusals.md)
 - [Upgrading a relay without waiting](decisions/relay-swap.md)
+- [Rolling a restart](decisions/rolling-restarts.md)
 - [A survey looks twice before it unlists a site](decisions/second-look.md)
 - [Corner cases of the state and of a tap's record](decisions/state-corner-cases.md)
 - [Corner cases of running a station](decisions/station-corner-cases.md)
@@ -130,6 +135,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The classifier's bed, controls and probes](decisions/classifier-method.md)
 - [The classifier](decisions/classifier.md)
 - [Why Chromium, a lone decoy and killed relays scored higher](decisions/personas-and-successors.md)
+- [Second tests for the classifier](decisions/second-tests.md)
 - [Cutting the classifier's signal at its sources](decisions/signal-by-source.md)
 - [Tells, and what removing each one did](decisions/tells.md)
 
@@ -137,16 +143,23 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 - [Who is to blame for a failed flow](decisions/blame.md)
 - [The client's small rules and constants](decisions/client-rules.md)
+- [Flows that crowd each other out of a slow link](decisions/crowded-flows.md)
 - [Datagrams and calls](decisions/datagrams.md)
 - [A throttled decoy](decisions/decoy-rates.md)
 - [The order of a dial's attempts](decisions/dialling.md)
+- [The client is a library, and a dialled stream is a socket](decisions/embedded-client.md)
 - [An error is final, and a guess never costs a byte](decisions/final-errors.md)
 - [The `http://` proxy copies answers, and parses only their heads](decisions/http-answers-are-copied.md)
 - [A budget for idling and small talk](decisions/idle-budget.md)
+- [Invitations: one visit of three decoys, and another for each person](decisions/invitations.md)
 - [The `http://` proxy kept its connection, and no longer does](decisions/kept-http-connections.md)
+- [Chats and idle connections](decisions/light-use.md)
+- [The client's page: hidden on loopback, and no handler for links](decisions/local-page.md)
 - [A network with only NAT64](decisions/nat64.md)
 - [Needs as values, and one place that starts flows](decisions/needs.md)
 - [One exit address for a sitting](decisions/one-exit-address.md)
+- [Downloads keep within a NAT's ports, and cover spares a throttled uplink](decisions/own-line.md)
+- [A learned forecast for browsers' pages](decisions/page-forecast.md)
 - [The frontier for pages on the five decoys](decisions/page-frontier.md)
 - [A flow that stays plain by chance is no sign of overload](decisions/plain-by-chance.md)
 - [One client for Linux, Windows and ARM](decisions/portable-client.md)
@@ -177,6 +190,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Scale, and versions compared
 
+- [Real browsers, before and after the learned forecast](runs/browsers.md)
 - [The fleet in cells, and where its time goes](runs/cells.md)
 - [What final errors and queued paths cost a shard](runs/cost-of-final-errors.md)
 - [What the fixes after 0.3.0 cost: the runs that failed or were spoilt](runs/cost-of-fixes.md)
@@ -193,6 +207,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 - [The checks after the fixes of 0.5.0's bugs](runs/check-after-the-fixes.md)
 - [A check of the tests that changed with final errors and queued paths](runs/check-of-tests-after-final-errors.md)
+- [A check of the tests that changed with the warden, queues and long connections](runs/check-of-tests-after-the-warden.md)
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)
 - [The final check of 0.5.0](runs/final-check-of-050.md)
 - [A record of 0.5.0, and leads](runs/leads-after-050.md)

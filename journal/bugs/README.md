@@ -132,17 +132,14 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2181: after `down`, a query for the device's name server leaves in the clear (open)](open/2181-a-query-for-the-devices-server-leaves-after-down.md)
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
 - [Bug 2301: an end waited over a minute for its error (open)](open/2301-a-destination-waited-a-minute-for-its-error.md)
-- [Bug 3100: the client's package cannot be installed on Debian 13 (open)](open/3100-the-clients-package-needs-debian-12.md)
-- [Bug 3103: no alert when all decoys are blocked (open)](open/3103-no-alert-when-all-decoys-are-blocked.md)
-- [Bug 3104: an outdated relay looks healthy (open)](open/3104-an-outdated-relay-looks-healthy.md)
-- [Bug 3105: wrong advice after `stop` (open)](open/3105-wrong-advice-after-stop.md)
-- [Bug 3200: a download takes all of a NAT's ports (open)](open/3200-a-download-takes-all-of-a-nats-ports.md)
-- [Bug 3203: cover fills a slow uplink (open)](open/3203-cover-fills-a-slow-uplink.md)
 - [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 - [Bug 3420: on a path with queues, a refracted flow's round trip is too steady (open)](open/3420-a-steady-round-trip-on-a-queued-path.md)
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)
+- [Bug 3620: under overlapping faults, drains lose more ordinary packets (open)](open/3620-a-death-beside-a-drained-link.md)
+- [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
+- [Bug 3681: a plain WebSocket is no real visit (open)](open/3681-a-plain-socket-is-no-real-visit.md)
 
 ## Fixed
 
@@ -842,11 +839,17 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3000: after an outage of a relay's uplink, a request was done twice](fixed/3000-a-request-is-done-twice-after-a-dead-uplink.md)
 - [Bug 3001: a request for `localhost` hid a relay's dead resolver](fixed/3001-localhost-hid-a-dead-resolver.md)
 - [Bug 3002: by `http://`, a request that was done drew a 520](fixed/3002-a-520-for-a-sloppy-head.md)
+- [Bug 3100: the client's package cannot be installed on Debian 13 (fixed)](fixed/3100-the-clients-package-needs-debian-12.md)
 - [Bug 3101: with no argument, the client ignored its stored bundle](fixed/3101-the-stored-bundle-is-ignored.md)
 - [Bug 3102: a bundle was refused if it was copied with other text](fixed/3102-a-greeting-spoils-a-bundle.md)
+- [Bug 3103: no alert when all decoys were blocked](fixed/3103-no-alert-when-all-decoys-are-blocked.md)
+- [Bug 3104: an outdated relay looked healthy](fixed/3104-an-outdated-relay-looks-healthy.md)
+- [Bug 3105: wrong advice after `stop`](fixed/3105-wrong-advice-after-stop.md)
 - [Bug 3106: a lone user's downloads were cut on a poor link](fixed/3106-slow-downloads-were-cut.md)
+- [Bug 3200: a download takes all of a NAT's ports (fixed)](fixed/3200-a-download-takes-all-of-a-nats-ports.md)
 - [Bug 3201: an untapped link in a bundle was taken for overload (fixed)](fixed/3201-an-untapped-link-was-taken-for-overload.md)
 - [Bug 3202: a decoy's reboot was taken for a censor's ban (fixed)](fixed/3202-a-reboot-was-taken-for-a-ban.md)
+- [Bug 3203: cover fills a slow uplink (fixed)](fixed/3203-cover-fills-a-slow-uplink.md)
 - [Bugs 3204 and 3207: dead addresses and name servers were tried first, every time](fixed/3204-dead-addresses-were-tried-first.md)
 - [Bugs 3205 and 3206: a user's exit address changed with no fault](fixed/3205-a-users-exit-address-changed.md)
 - [Bug 3208: the client's own DNS query neither retried by TCP nor failed over](fixed/3208-own-query-neither-retries-nor-fails-over.md)
@@ -856,6 +859,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3460: under Wine, a killed client's program now and then got no reset](fixed/3460-wine-keeps-a-killed-clients-socket.md)
 - [Bug 3471: the relay's own probes reset streams behind a dead uplink](fixed/3471-probes-reset-streams-behind-a-dead-uplink.md)
 - [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
-- [Bug 3491: a queue on a rare longer path can drain into a shorter one (open)](fixed/3491-a-queue-on-a-rare-longer-path.md)
+- [Bug 3491: a queue on a rare longer path can drain into a shorter one](fixed/3491-a-queue-on-a-rare-longer-path.md)
 - [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)
 - [Bug 3680: a search for a NAT64 passed for a leak](fixed/3680-a-search-for-a-nat64-passed-for-a-leak.md)
+- [Bug 3700: the visitors' lookups passed for a leak](fixed/3700-the-visitors-lookups-passed-for-a-leak.md)
+- [Bug 3720: a session that BIRD lacks kept the hook from taking any link back](fixed/3720-a-deleted-session-stopped-the-hook.md)
