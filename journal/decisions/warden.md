@@ -63,5 +63,5 @@ Links do not fail in the model, so it says nothing of how much ordinary traffic 
 
 It runs the real warden against a simulated hook. Ten stories each take one safeguard of the warden or the hook away, and the judge must object. Besides listening for decoys, the judge reads the taps' tables, so it need not wait for a route to show a missing flow.
 
-Two campaigns of 150 runs with faults of taps, relays, wardens and hooks had 130,407 handoffs and 588 closings. Decoys were heard only on links that had been taken back.
+Two campaigns, of 150 and 86 runs, with faults of taps, relays, wardens and hooks had 130,407 handoffs and 588 closings. Decoys were heard only on links that had been taken back.
 Each met bug 13 nine times. The first also had one successor's abort, one stall whose gate had lost its link, which was not traced, and seven reports that were the judge's own error in dating a take-back.

@@ -95,7 +95,9 @@ class History:
         A warden may stand in for one that no route has crossed since the flow's last SYN.
         """
         span = self._conditions(flow["start_ns"], won.time_ns)
-        crossed = {tap for each in self._conditions(flow["last_syn_ns"], won.time_ns)
+        # From the routes' earliest date: on a busy machine they are read long after they changed.
+        since = max(bisect_right(self._times, flow["last_syn_ns"]) - 1, 0)
+        crossed = {tap for _, each in self._record.conditions[since:self._span(0, won.time_ns).stop]
                    for taps in each.chosen.values() for tap in taps}
         return any(all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
                        for each in span)
