@@ -137,6 +137,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)
 - [Bug 3620: under overlapping faults, drains lose more ordinary packets (open)](open/3620-a-death-beside-a-drained-link.md)
+- [Bug 3621: dead flows drew no reset while two taps of three hung (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
 - [Bug 3681: a plain WebSocket is no real visit (open)](open/3681-a-plain-socket-is-no-real-visit.md)

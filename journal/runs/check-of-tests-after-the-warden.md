@@ -24,6 +24,9 @@ The product passes each of these. The two tests of the warden's clauses fail wit
 
 The product was not changed for any of them. The routed part of the promise check has not run with the narrower clauses.
 
+8499f18f then eased `lacked_a_tap` again, after a false alarm in one run of seven. A model that had not written it read that too. It dates a closed link from the earliest moment at which its routes can have left, since a busy machine reads them up to 0.3 s late.
+A warden that answered too early by less than that would pass this clause. A decoy that was heard for it would still fail the check, and the simulator's judge has exact times.
+
 ## Changed with the product
 
 | Tests | What users lose |
