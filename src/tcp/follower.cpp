@@ -3,6 +3,30 @@
 #include "tcp/legacy.hpp"
 
 namespace refract::tcp {
+namespace {
+
+// Whether none of one end's segments is dated before its own cause: before that end had sent what
+// the other had already acknowledged in the bytes that this segment acknowledges.
+bool is_causal(std::span<const Sighting> own, std::span<const Sighting> other) {
+  Seq sent = own.front().end();
+  for (const Sighting& seen : own.subspan(1)) {
+    // A repeat may acknowledge more than the copy that arrived.
+    std::optional<Seq> known;
+    for (const Sighting& heard : other) {
+      if (heard.length > 0 && heard.header.seq < seen.header.ack &&
+          seen.header.ack <= heard.end()) {
+        known = std::min(known.value_or(heard.header.ack), heard.header.ack);
+      }
+    }
+    if (known && *known > sent) {
+      return false;
+    }
+    sent = seen.length > 0 ? std::max(sent, seen.end()) : sent;
+  }
+  return true;
+}
+
+}  // namespace
 
 void Trace::add(const Segment& segment, Instant at) {
   auto& seen = segment.source == client ? from_client : from_decoy;
@@ -117,7 +141,10 @@ bool Follower::can_take_over() const {
   const auto is_followed = [&](const Sighting& decoys) {
     return decoys.end() <= sent && decoys.header.ack <= received;
   };
-  return knows_terms() && is_orderly() && std::ranges::all_of(trace_.from_decoy, is_followed);
+  // A Replica that played them in such an order would drop bytes that the decoy took.
+  return knows_terms() && is_orderly() && std::ranges::all_of(trace_.from_decoy, is_followed) &&
+         is_causal(trace_.from_client, trace_.from_decoy) &&
+         is_causal(trace_.from_decoy, trace_.from_client);
 }
 
 // The decoy drops data with an impossible acknowledgement or an old timestamp, and may never get

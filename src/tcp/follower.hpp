@@ -83,7 +83,8 @@ class Follower {
   // False once either end has closed or reset, a bound is passed, or the client has sent what
   // Linux would drop.
   [[nodiscard]] bool is_orderly() const;
-  // Both of these hold, and no byte that the decoy has sent or acknowledged is missing.
+  // Both of these hold, no byte that the decoy has sent or acknowledged is missing, and no segment
+  // is dated before its cause.
   [[nodiscard]] bool can_take_over() const;
 
   // The MSS of the decoy's full segments. It drops if the path turns out to be narrower.

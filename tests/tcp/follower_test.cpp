@@ -100,6 +100,32 @@ TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughTheTapSawAnotherOrder) {
   EXPECT_EQ(parse_segment(host.sent.at(0).packet)->ack, kClientBase + kHello + 100);
 }
 
+// A relay dates a copy by its own clock while the tap's pongs are late, and by the tap's after.
+TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughACopyIsDatedAfterItsEffects) {
+  constexpr int64_t kAcknowledged = kHello + 200;
+  const std::array talk{request(), segment(false, kAnswer, 50, kHello + 100, kLater),
+                        segment(true, kHello + 100, 100, kAnswer + 50, kLater),
+                        segment(false, kAnswer + 50, 0, kAcknowledged, kLater)};
+  int taken = 0;
+  for (size_t late = 0; late <= talk.size(); ++late) {
+    Follower misdated = follower();
+    for (size_t i = 0; i < talk.size(); ++i) {
+      misdated.handle_segment(talk.at(i),
+                              kLater + (i == late ? 200ms : 30ms * static_cast<int>(i)));
+    }
+    if (misdated.can_take_over()) {
+      ++taken;
+      host.now = kLater + 300ms;
+      host.filled = kAnswer + 50;
+      connection.emplace(std::move(misdated), Habits{}, Distance{}, host, random)
+          .write(10, host.now);
+      wait(1ms);
+      EXPECT_EQ(last_sent().ack, kClientBase + kAcknowledged) << "copy " << late << " is late";
+    }
+  }
+  EXPECT_GE(taken, 3);
+}
+
 TEST_F(FollowerTest, RefusesAfterFinButKeepsItsBytes) {
   Segment fin = request();
   fin.flags |= kFin;
