@@ -187,6 +187,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 ### Running a station
 
 - [Each release's changes in full](runs/release-details.md)
+- [The upgrade from 5b999a08, tried](runs/upgrade-from-5b999a08.md)
 
 ### Scale, and versions compared
 
@@ -214,6 +215,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A newcomer's trial of the guides](runs/newcomer-trial.md)
 - [The last promise check of version 0.4.0](runs/promise-check-of-040.md)
 - [A record of clients under faults, after errors were made final](runs/record-after-final-errors.md)
+- [A record of clients under faults, after the warden, the library and invitations](runs/record-after-the-warden.md)
 - [A trial and a review](runs/review.md)
 - [A second check of changed tests](runs/second-check-of-changed-tests.md)
 - [A second record of clients under faults, for 0.5.0](runs/second-fault-record-of-050.md)

@@ -91,7 +91,7 @@ In 60,737 judged handoffs and 202,307 streams on 64 cells, no decoy was heard an
 | 2 `silent_cut` | A destination waited 60 s for its client's FIN, while a download crawled on a starved relay: 108 KB in 86 s, and 188 KB in 76 s. No byte was lost |
 | 2 ordinary flows harmed | Each missed packets around second 124 at `tap45`, whose machine was 6% idle. Both finished. The log of lost datagrams does not explain them, so this breaks P3 |
 | 8 breaks in a timestamp | All in the real decoy's own handshake, before the takeover. Seven were at that tap, within 40 ms. Three ordinary flows had the same |
-| 1 break in an ACK, and 1 RST that answered no segment | Both at `tap57`. The RST came 1.2 s after the client's last ACK, on a way whose round trip had grown to over 0.8 s. Neither was traced further |
+| 1 break in an ACK, and 1 RST that answered no segment | Both at `tap57`. The RST came 1.2 s after the client's last ACK, on a way whose round trip had grown to over 0.8 s. The break is [bug 3721](../bugs/fixed/3721-an-owner-acknowledged-less-than-its-decoy.md). The RST was not traced further |
 
 The two smaller runs each had one break in a flow's headers. On eight cells it was an IP ID out of order; the lone cell's was not read.
 

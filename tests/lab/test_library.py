@@ -191,7 +191,8 @@ def test_a_hundred_runs_leave_nothing_behind(steered):
     def usage():
         return steered.count("fd"), steered.count("task"), int(steered.ask("heap"))
 
-    for number in range(101):
+    # In the first runs Go makes its threads, and fills a cache of stacks for each core.
+    for number in range(-20, 101):
         steered.do("start")
         steered.load_page() if number % 50 == 0 else steered.do("abandon blocked.example 443")
         steered.do("stop")
@@ -201,7 +202,7 @@ def test_a_hundred_runs_leave_nothing_behind(steered):
     # One client takes megabytes. Go keeps a few more threads, and the allocator its arenas.
     assert descriptors == 0 and threads < 10 and heap < 100 * 2000
     states = steered.states()
-    assert [state for state, _ in states].count(13) == 101
+    assert [state for state, _ in states].count(13) == 121
     assert (states[0], states[-1][0]) == ((0, 0), 13) and 1 in dict(states)
 
 
