@@ -82,3 +82,8 @@ The local page's guards hold, as read:
 | Other accounts | The kernel names the socket's owner, and a closed socket, which it calls root's, is refused. On Windows there is only the secret |
 | Detection | A random address, a reset with no byte, and no handler for links. The proxy's port can still be found, as the guide says |
 | Markup | Only `textContent` is set, under a policy that requires trusted types. The paste box has no spelling check, which could send its text away |
+
+## The last changes
+
+A third model read the stricter tests above, and found none of them looser for the change. It also read `test_a_hundred_runs_leave_nothing_behind`, which now counts after 20 runs, since Go's own warm-up took 170 of its 200 KB.
+The bound is the same, but in Go a leak of up to 1.2 KB a run now passes, where 0.3 did. One that ends within 20 runs goes unseen.

@@ -8,6 +8,7 @@ namespace {
 // Whether none of one end's segments is dated before its own cause: before that end had sent what
 // the other had already acknowledged in the bytes that this segment acknowledges.
 bool is_causal(std::span<const Sighting> own, std::span<const Sighting> other) {
+  // Up to the first gap.
   Seq sent = own.front().end();
   for (const Sighting& seen : own.subspan(1)) {
     // A repeat may acknowledge more than the copy that arrived.
@@ -21,7 +22,14 @@ bool is_causal(std::span<const Sighting> own, std::span<const Sighting> other) {
     if (known && *known > sent) {
       return false;
     }
-    sent = seen.length > 0 ? std::max(sent, seen.end()) : sent;
+    const std::span so_far(own.data(), &seen + 1);
+    const auto goes_on = [&](const Sighting& each) {
+      return each.header.seq <= sent && sent < each.end();
+    };
+    for (auto next = so_far.begin();
+         (next = std::ranges::find_if(so_far, goes_on)) != so_far.end();) {
+      sent = next->end();
+    }
   }
   return true;
 }

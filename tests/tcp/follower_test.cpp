@@ -103,7 +103,9 @@ TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughTheTapSawAnotherOrder) {
 // A relay dates a copy by its own clock while the tap's pongs are late, and by the tap's after.
 TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughACopyIsDatedAfterItsEffects) {
   constexpr int64_t kAcknowledged = kHello + 200;
-  const std::array talk{request(), segment(false, kAnswer, 50, kHello + 100, kLater),
+  const std::array talk{segment(true, kHello, 60, kAnswer, kLater),
+                        segment(true, kHello + 60, 40, kAnswer, kLater),
+                        segment(false, kAnswer, 50, kHello + 100, kLater),
                         segment(true, kHello + 100, 100, kAnswer + 50, kLater),
                         segment(false, kAnswer + 50, 0, kAcknowledged, kLater)};
   int taken = 0;

@@ -14,3 +14,4 @@ A unit test shows that. How the dates came to differ is inferred: a relay that h
 **Fix.** A flow with a segment that is dated before its cause is not taken over. Reordering the copies was not built, since their times would still be wrong.
 
 **Test.** `FollowerTest.NoAcknowledgementGoesBackThoughACopyIsDatedAfterItsEffects`.
+The first fix compared with the highest byte sent. A second reader (a model) saw that this missed a request in two segments whose first is late.
