@@ -93,10 +93,32 @@ Ranks and waiting plans gained nothing that this bed can show. They are kept for
 **The relay's end is unchanged.** It already stretches its gaps to the live decoy's reactions of the last minute ([closed-loop.md](closed-loop.md)), and two designs that followed the decoy's handshakes flow by flow had lost
 ([tells.md](tells.md), [signal-by-source.md](signal-by-source.md)). No third was tried.
 
+## The whole product
+
+Two runs of 5eaad485, one after the other on a 32-core EPYC VM, with the same recordings: 24 clients, 420 s, seed 803557, hosts 44 and 46% busy. Both passed their controls. They hold every change since the baseline, and not only these.
+
+| | Accuracy | `app` | `feed` | `files` | `news` | `photos` | Median page |
+|---|---|---|---|---|---|---|---|
+| The baseline, on another day and seed | 77.2% | 74 | 87 | 74 | 80 | 71 | 3.9 s |
+| Without counts | 70.4% (68.9 to 71.8) | 69 | 64 | 59 | 78 | 70 | 4.8 s |
+| With counts | 68.2% (66.6 to 69.7) | 68 | 66 | 56 | 72 | 68 | 4.5 s |
+
+The aim of 65% is missed. No run had full size, and libcurl was not run at a size that compares with its 68.0%.
+
+**Three of the four later changes did not remove their features.** The Finished's gap is still 0.44 against 0.60 ms, the `SETTINGS` acknowledgement 0.14 against 0.30, and `app`'s close 2.6 against 3.0.
+So our lateness, the plan and the yardstick were wrong guesses at the main cause. All three gaps are too long, so the recordings themselves may be slow: a recorded browser logs its keys and is captured.
+That is not tested. Compare a profile's gaps with those of ordinary flows next. The early closes on `news` are no longer among the strongest features.
+
+**Pages.** Seeds have other links and pages, so the last column does not compare with the baseline. Three pairs of labs ran side by side, with Chromium's profiles and about 70 pages each, on the busy machine.
+With and without the rule for updates and the model of waits, the medians were 2.78 and 2.73 s, 3.40 and 3.74, and 3.54 and 3.77.
+
+**The rule holds on the wire.** In two small runs, no flow to `feed` sent an update before 4.8 s or went 7.5 s without one: 633 refracted flows, 286 plain ones and 444 orphans. Of 930 ordinary flows, 6 did. The 37 active probes, which use libcurl, found no difference.
+
 ## What carries the rest
 
-Of the d² of 0.95 in those 10,700 flows, the server's timing alone has 0.44, the client's timing 0.33, the server's TCP 0.30, the client's TCP 0.13 and the script 0.11. They overlap.
+Of the d² of 0.95 in the quiet bed's 10,700 flows, the server's timing alone has 0.44, the client's timing 0.33, the server's TCP 0.30, the client's TCP 0.13 and the script 0.11. They overlap.
 
+- **The client's short gaps**, 0.15 to 0.5 ms too long, at 56 to 59% each.
 - **`photos`: the server's window** at byte 128,000 scores 64% alone. One real server in ten has not yet grown it, and ours nearly always has. The cause is not known.
 - **`app`: the server's fixed order.** Its credit for a request waits behind the last answer in 21% of our flows, and 8% of ordinary ones, probably where a loss has bunched two requests.
   Letting it overtake was not built: a successor would misplace a record if the owner died just then, and the trial found no gain.
