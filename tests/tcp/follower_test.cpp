@@ -103,16 +103,19 @@ TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughTheTapSawAnotherOrder) {
 // A relay dates a copy by its own clock while the tap's pongs are late, and by the tap's after.
 TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughACopyIsDatedAfterItsEffects) {
   constexpr int64_t kAcknowledged = kHello + 200;
-  const std::array talk{segment(true, kHello, 60, kAnswer, kLater),
-                        segment(true, kHello + 60, 40, kAnswer, kLater),
-                        segment(false, kAnswer, 50, kHello + 100, kLater),
-                        segment(true, kHello + 100, 100, kAnswer + 50, kLater),
-                        segment(false, kAnswer + 50, 0, kAcknowledged, kLater)};
+  // Whether the client sent it, its offset, its length, and what it acknowledges.
+  const std::vector<std::tuple<bool, int64_t, size_t, int64_t>> talk{
+      {true, kHello, 60, kAnswer},
+      {true, kHello + 60, 40, kAnswer},
+      {false, kAnswer, 50, kHello + 100},
+      {true, kHello + 100, 100, kAnswer + 50},
+      {false, kAnswer + 50, 0, kAcknowledged}};
   int taken = 0;
   for (size_t late = 0; late <= talk.size(); ++late) {
     Follower misdated = follower();
     for (size_t i = 0; i < talk.size(); ++i) {
-      misdated.handle_segment(talk.at(i),
+      const auto [up, offset, length, acked] = talk.at(i);
+      misdated.handle_segment(segment(up, offset, length, acked, kLater),
                               kLater + (i == late ? 200ms : 30ms * static_cast<int>(i)));
     }
     if (misdated.can_take_over()) {
