@@ -81,3 +81,17 @@ This was one run, with `--held-out --users 2 --seed 5802`, of the programs of co
 | | | Shadowsocks | 8.44 | 0.80x | 8.4; 7.9 | 82 | 2.6 | |
 | | | Five decoys | 17.06 | 1.61x | 17.1; 5.4 | 133 | 6.8 | 22 |
 | | | Surveyed | 11.71 | 1.11x | 22.0; 6.6 | 86 | 7.1 | 91 |
+
+## `lab-web`, before and after
+
+The classifier's last runs had a median page of 4.8 and 4.5 s, against 3.9 in its baseline, on other seeds. So 1f7e10b9 and 6db5f0b2 ran in turn, three times each, on a quiet 32-core VM with the plain relay.
+The command was `./run bench relay --only pages --taps 2 --seed 771204`, with `--rates 26` and with `--persona chromium --rates 15`. No page failed.
+
+| Persona | | Pages a second | Median against direct | Wire | Shard, ms a page |
+|---|---|---|---|---|---|
+| libcurl | Before | 20.2; 19.9; 26.1 | 3.45; 2.81; 1.84 | 1.82; 1.83; 1.91 | 43; 42; 34 |
+| | After | 25.9; 25.3; 26.0 | 1.75; 1.83; 1.76 | 1.93; 1.93; 1.92 | 34; 36; 33 |
+| Chromium | Before | 14.4; 14.5; 14.3 | 1.70; 1.71; 1.65 | 1.87; 1.90; 1.90 | 49; 48; 47 |
+| | After | 14.3; 14.4; 14.2 | 1.65; 1.74; 1.67 | 1.88; 1.90; 1.86 | 49; 48; 46 |
+
+Neither got worse, and no gain is shown. The old programs' two slow runs were disturbed, one by stolen time and one by frames that the rig dropped. A fixed rate does not find the peak, and the classifier's own bed was not paired.
