@@ -5,11 +5,9 @@ reloads a failed one after a second. A wait lasts until the page has loaded.
 """
 
 import math
-import random
 import sys
 import threading
 import time
-from argparse import Namespace
 from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -17,18 +15,18 @@ from statistics import mean
 from typing import Callable, ContextManager, Iterator
 
 from bench import crowds
-from bench.crowds import Crowd
+from bench.busy_station import Bed, Relays, add_options, plain_percent, running
+from bench.crowds import Load
 from bench.report import Figure, parser, report
 from bench.users import quantile
-from lab import faults, fleet, lifecycle, links, network, profiles, station, wiring
-from lab.plan import Host, Options
-from lab.routes import Conditions
-from lab.runtime import CORES, PROGRAMS, Lab, in_parallel, lab_name
+from lab import faults, fleet
+from lab.plan import Host
+from lab.runtime import CORES, PROGRAMS
 
 # Seconds from the fault. The first few of a round only fill the relays.
 BEGINS, CALM, AROUND, RECOVERED = -24, (-18, -8), (-4, 10), 10
 JOINS_A_SECOND = 25
-GAUGES = ("flows", "tunnels", "large_seats", "tunnels_in_line", "pressure")
+USERS_PER_CHAT = 8
 
 
 @dataclass
@@ -37,14 +35,6 @@ class Want:
     at: float
     loaded: float = math.inf
     reloads: int = 0
-
-
-@dataclass
-class Bed:
-    lab: Lab
-    crowd: Crowd
-    args: Namespace
-    draw: random.Random
 
 
 @contextmanager
@@ -57,6 +47,7 @@ def _kill(bed: Bed, relay: Host) -> Iterator[None]:
     faults.kill(bed.lab, relay)
     yield
     faults.restart(bed.lab, relay)
+    bed.place_relays()
 
 
 @contextmanager
@@ -91,39 +82,24 @@ class Round:
                                  for user in range(args.users)])
         time.sleep(args.users / JOINS_A_SECOND + 3)
         at = time.time()
+        bed.crowd.order("chat", [(user, at + bed.draw.uniform(0, 5))
+                                 for user in range(0, args.users, USERS_PER_CHAT)])
         self.fault_at = at - BEGINS
+        self.broken_chats: list[Load] = []
         self.wants: dict[int, Want] = {}
-        self.flows: list[list[float]] = []
-        self.outcomes: Counter[str] = Counter()
+        self.relays = Relays(bed)
         self._handled: set[tuple[int, float]] = set()
-        self._counted: dict[tuple[str, str], float] = {}
         while (at := at + bed.draw.expovariate(args.rate)) < self.fault_at + lasts:
             page = bed.draw.randrange(1 << 30)
             self.wants[page] = Want(bed.draw.randrange(args.users), at)
             bed.crowd.order_page(self.wants[page].user, page, at)
 
-    def _look_at_relays(self) -> None:
-        lab = self._bed.lab
-        alive = {relay.name: station.metrics(lab, relay) for relay in lab.plan.relays
-                 if lab.pid(relay, station.JOB)}
-        self.flows.append([each.get("refract_relay_flows", 0) for each in alive.values()])
-        for relay, metrics in alive.items():
-            for name, count in metrics.items():
-                if "_handoffs_total" in name:
-                    new = count - self._counted.get((relay, name), count)
-                    self._counted[relay, name] = count
-                    self.outcomes[name.split('"')[3] or name.split('"')[1]] += int(new)
-        if self._bed.args.trace:
-            print(f"{time.time() - self.fault_at:5.1f}", *(
-                f"{gauge} " + " ".join(f"{each.get(f'refract_relay_{gauge}', 0):.3g}"
-                                       for each in alive.values()) + ";" for gauge in GAUGES),
-                  dict(+self.outcomes), file=sys.stderr)
-
     def run_until(self, seconds: float) -> None:
         while time.time() < self.fault_at + seconds and (
                 seconds <= 0 or any(math.isinf(want.loaded) for want in self.wants.values())):
             time.sleep(max(0, min(1, self.fault_at + seconds - time.time())))
-            self._look_at_relays()
+            self.relays.look(self.fault_at)
+            self.broken_chats = self._bed.crowd.loads("chat")
             for load in self._bed.crowd.loads("page"):
                 want = self.wants[load.page]
                 if not load.error:
@@ -143,20 +119,20 @@ class Round:
 def _play(bed: Bed, fault: str) -> Round:
     played = Round(bed, bed.args.seconds)
     played.run_until(0)
-    played.outcomes.clear()
-    busiest = max(zip(played.flows[-1], bed.lab.plan.relays), key=lambda each: each[0])[1]
+    played.relays.outcomes.clear()
+    busiest = max(zip(played.relays.flows[-1], bed.lab.plan.relays), key=lambda each: each[0])[1]
     with FAULTS[fault](bed, busiest):
         played.run_until(bed.args.seconds + crowds.PATIENCE_SECONDS)
-    print(f"{fault}: handoffs {dict(+played.outcomes)}", file=sys.stderr)
+    print(f"{fault}: handoffs {dict(+played.relays.outcomes)}", file=sys.stderr)
     return played
 
 
 def _limit_flows(bed: Bed) -> None:
     played = Round(bed, 0)
     played.run_until(CALM[0] / 2)
-    played.flows.clear()
+    played.relays.flows.clear()
     played.run_until(0)
-    limit = round(mean(mean(each) for each in played.flows) / bed.args.full)
+    limit = round(mean(mean(each) for each in played.relays.flows) / bed.args.full)
     print(f"max_flows {limit}", file=sys.stderr)
     for relay in bed.lab.plan.relays:
         bed.lab.output("operator", [PROGRAMS / "refractctl", "--fleet", fleet.fleet_file(bed.lab),
@@ -170,9 +146,7 @@ def _figures(fault: str, rounds: list[Round], seconds: float) -> list[Figure]:
     calm, around, later = waits(*CALM), waits(*AROUND), waits(RECOVERED, seconds)
     lost = [want.loaded - each.fault_at for each in rounds for want in each.wanted(BEGINS, seconds)
             if want.reloads]
-    plain = sum((each.outcomes for each in rounds), Counter[str]())
-    won = plain.pop("won", 0)
-    plain.pop("succeeded", 0)
+    errors = [chat.end - each.fault_at for each in rounds for chat in each.broken_chats]
     return [
         Figure(f"{fault}: pages around it", len(around)),
         Figure(f"{fault}: their median, to calm", quantile(around, 0.5), "s", quantile(calm, 0.5)),
@@ -185,33 +159,12 @@ def _figures(fault: str, rounds: list[Round], seconds: float) -> list[Figure]:
                ratio_at_least=0.9),
         Figure(f"{fault}: their median", quantile(later, 0.5), "s"),
         Figure(f"{fault}: their p99", quantile(later, 0.99), "s"),
-        Figure(f"{fault}: flows left plain", 100 * plain.total() / (plain.total() + won), "%"),
+        Figure(f"{fault}: chats that broke", len(errors)),
+        Figure(f"{fault}: their median error, from the fault", quantile(errors or [0], 0.5), "s"),
+        Figure(f"{fault}: their last", max(errors, default=0), "s", at_most=5),
+        Figure(f"{fault}: flows left plain",
+               plain_percent(sum((each.relays.outcomes for each in rounds), Counter[str]())), "%"),
     ]
-
-
-@contextmanager
-def _running(args: Namespace) -> Iterator[Bed]:
-    options = Options(taps=2, relays=3, clients=1, routes="split", seed=args.seed, visits=120,
-                      tap_flows=100_000, persona=args.persona)
-    name = f"{lab_name()}-peak"
-    learned = profiles.learned(name, options)
-    with lifecycle.cleaned_up(name):
-        lab = lifecycle.make_folder(name, options)
-        network.create(lab)
-        crowds.plug_in(lab)
-        links.launch(lab, crowds.LINK_FLAGS,
-                     dict.fromkeys(crowds.LINK_FLAGS, math.ceil(CORES / 4)))
-        conditions = Conditions(backplane_mbit_s=args.backplane, backplane_priority=args.priority)
-        links.load(lab, conditions, (
-            crowds.joined(wiring.internet(lab.plan, conditions),
-                          crowds.table(lab.plan, conditions, range(args.users))),
-            wiring.backplane(lab.plan, conditions)))
-        lifecycle.start_sites(lab)
-        crowds.serve(lab, 1)
-        fleet.create(lab, learned)
-        in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)
-        in_parallel(lambda node: station.wait_ready(lab, node), lab.plan.nodes)
-        yield Bed(lab, Crowd(lab, CORES), args, random.Random(args.seed))
 
 
 def main() -> int:
@@ -223,15 +176,10 @@ def main() -> int:
     arguments.add_argument("--seconds", type=float, default=30, help="of load after each fault")
     arguments.add_argument("--full", type=float, default=0,
                            help="sets max_flows, so that the relays use this share of it")
-    arguments.add_argument("--backplane", type=float, default=0,
-                           help="Mbit/s between each tap and each relay")
-    arguments.add_argument("--no-priority", dest="priority", action="store_false",
-                           help="it ignores DSCP")
-    arguments.add_argument("--persona", choices=("libcurl", "chromium"), default="chromium")
-    arguments.add_argument("--trace", action="store_true", help="prints the relays' gauges")
+    add_options(arguments, relays=3)
     args = arguments.parse_args()
     rounds: dict[str, list[Round]] = {fault: [] for fault in args.faults}
-    with _running(args) as bed:
+    with running(args, args.users) as bed:
         if args.full:
             _limit_flows(bed)
         for fault in args.faults:

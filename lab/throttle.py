@@ -1,7 +1,9 @@
-"""Caps a process's CPU time as a container's quota does, with no control group."""
+"""Takes CPU time from a process, with no control group: as a quota does, or as a slow core."""
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 from contextlib import contextmanager
@@ -9,6 +11,7 @@ from typing import Iterator
 
 PERIOD_SECONDS = 0.1
 _POLL_SECONDS = 0.001
+_SLICE_SECONDS = 0.0004
 
 
 def cpu_seconds(pid: int) -> float:
@@ -44,3 +47,30 @@ def capped(quotas: dict[int, float]) -> Iterator[None]:
         over.set()
         for thread in threads:
             thread.join()
+
+
+@contextmanager
+def slowed(core: int, share: float) -> Iterator[None]:
+    """Leaves others this share of a core, in slices too short to show as stalls."""
+    thief = subprocess.Popen(["taskset", "-c", str(core), "chrt", "--fifo", "1", sys.executable,
+                              __file__, str(share), str(os.getpid())])
+    try:
+        yield
+    finally:
+        thief.kill()
+        thief.wait()
+
+
+def _steal(share: float, parent: int) -> None:
+    """Waking costs time too, so its own clock says how much it has taken."""
+    lead = time.process_time() - (1 - share) * time.monotonic()
+    while os.getppid() == parent:
+        time.sleep(_SLICE_SECONDS * share)
+        latest = time.monotonic() + 2 * _SLICE_SECONDS
+        while time.process_time() - (1 - share) * (now := time.monotonic()) < lead and now < latest:
+            pass
+        lead = time.process_time() - (1 - share) * now
+
+
+if __name__ == "__main__":
+    _steal(float(sys.argv[1]), int(sys.argv[2]))

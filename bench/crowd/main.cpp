@@ -4,6 +4,7 @@
 //   UNIX_TIME ADDRESS join NUMBER      starts the user's client, or a new one in its place
 //   UNIX_TIME ADDRESS page NUMBER      loads the page of that number through it
 //   UNIX_TIME ADDRESS direct NUMBER    loads that page without it
+//   UNIX_TIME ADDRESS chat NUMBER      starts a messenger behind the client
 //
 // Each load ends with a line of JSON, and so does a join once a relay has answered.
 
@@ -13,6 +14,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "crowd/chat.hpp"
 #include "crowd/user.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
@@ -80,13 +82,20 @@ class Crowd {
     std::string verb;
     uint64_t number = 0;
     if (!(std::istringstream(line) >> at >> address >> verb >> number) ||
-        (verb != "join" && verb != "page" && verb != "direct")) {
+        (verb != "join" && verb != "page" && verb != "direct" && verb != "chat")) {
       throw Error("'{}' is not an order", line);
     }
     kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
       if (verb == "join") {
         User& joiner = users_[user].emplace_back(memory_, kernel_, user);
         joiner.joined = [=, this] { print({verb, number, at}, 0, {}); };
+      } else if (verb == "chat") {
+        chats_.emplace_back(kernel_.timeline(),
+                            std::bind_front(&User::dial, &users_.at(user).back()),
+                            web::from_seconds(settings_.patience),
+                            [=, this](const char* kind, Instant start, std::string_view error) {
+                              print({kind, number, kernel_.calendar(start)}, 0, error);
+                            });
       } else {
         load(verb == "direct" ? direct_dial(user)
                               : std::bind_front(&User::dial, &users_.at(user).back()),
@@ -140,6 +149,7 @@ class Crowd {
   // A client that has been replaced stays, since its flows point to it.
   std::map<IpAddress, std::list<User>> users_;
   std::list<Visit> visits_;
+  std::list<Chat> chats_;
 };
 
 void run(const Settings& settings) {
