@@ -461,9 +461,8 @@ Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random
       random.below(profile.recordings.size()) < profile.pools[opening_pool(true)].size();
   const Seed seed = any_seed(profile, has_ticket && resumes, 0, random);
   // A socket follows its page, and so resumes far more often than that.
-  return std::ranges::any_of(profile.recordings, &Recording::socket)
-             ? seed.with_resumed(has_ticket && kind_of(profile, seed).resumed)
-             : seed;
+  return profile.has_sockets() ? seed.with_resumed(has_ticket && kind_of(profile, seed).resumed)
+                               : seed;
 }
 
 Seed Seed::dealing(const Profile& profile, size_t recording, crypto::Random& random) {

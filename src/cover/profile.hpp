@@ -264,6 +264,13 @@ struct Profile {
   [[nodiscard]] Protocol protocol_of(bool socket) const {
     return socket ? Protocol::kHttp1 : protocol;
   }
+  [[nodiscard]] bool has_sockets() const {
+    return std::ranges::any_of(recordings, &Recording::socket);
+  }
+  // As in Vetting.
+  [[nodiscard]] std::optional<std::string> lack(std::string_view file) const {
+    return vetting.lack(file, has_sockets());
+  }
   // `scene` counts from 0, which has no pause.
   [[nodiscard]] bool overlaps(size_t scene) const {
     return scene == 1 ? first_overlaps : later_overlap;

@@ -462,6 +462,7 @@ constexpr std::string_view kBursts = "# bursts: ";
 constexpr std::string_view kHabits = "# habits: ";
 constexpr std::string_view kLearned = "# learned: ";
 constexpr std::string_view kProbed = "# probed";
+constexpr std::string_view kWithSockets = " with sockets";
 
 std::vector<std::string> notes_of(const Profile& profile) {
   std::vector<std::string> notes;
@@ -484,7 +485,7 @@ std::vector<std::string> notes_of(const Profile& profile) {
     notes.push_back(std::string(kLearned) + *profile.vetting.objection);
   }
   if (profile.vetting.probed) {
-    notes.emplace_back(kProbed);
+    notes.push_back(std::string(kProbed).append(profile.vetting.tried_sockets ? kWithSockets : ""));
   }
   return notes;
 }
@@ -498,7 +499,9 @@ void take_notes(Profile& profile, size_t room) {
     }
     return rest;
   };
-  profile.vetting.probed = take(kProbed).has_value();
+  const auto probed = take(kProbed);
+  profile.vetting.probed = probed.has_value();
+  profile.vetting.tried_sockets = probed == kWithSockets;
   profile.vetting.objection = take(kLearned);
   const auto habits = take(kHabits);
   require(!habits || profile.habits.read_supplement(as_bytes(*habits)),

@@ -4,7 +4,7 @@
 
 namespace refract::cover {
 
-std::optional<std::string> Vetting::lack(std::string_view file) const {
+std::optional<std::string> Vetting::lack(std::string_view file, bool has_sockets) const {
   if (!objection) {
     return fmt::format(
         "{} is from version 0.4.0 or earlier, and does not say whether a relay can pass for its "
@@ -16,6 +16,10 @@ std::optional<std::string> Vetting::lack(std::string_view file) const {
   }
   if (!probed) {
     return fmt::format("{0} was never probed; run `refractctl profile probe {0}`", file);
+  }
+  if (has_sockets && !tried_sockets) {
+    return fmt::format("the WebSockets of {0} were never tried; run `refractctl profile probe {0}`",
+                       file);
   }
   return std::nullopt;
 }

@@ -11,9 +11,12 @@ struct Vetting {
   std::optional<std::string> objection;
   // A probe found how the site sends, and that every path is public.
   bool probed = false;
+  // The site has treated plain WebSockets as it treats its visitors'. Stored only beside `probed`.
+  bool tried_sockets = false;
 
   // Why the profile in `file` cannot be newly listed, and what to do.
-  [[nodiscard]] std::optional<std::string> lack(std::string_view file) const;
+  [[nodiscard]] std::optional<std::string> lack(std::string_view file,
+                                                bool has_sockets = false) const;
 
   bool operator==(const Vetting&) const = default;
 };

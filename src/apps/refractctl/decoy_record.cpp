@@ -159,7 +159,7 @@ void record(const io::FleetFiles& files, Options options) {
 cover::Profile read_batch(const io::Path& path) {
   cover::Profile batch = io::parse_file(
       path, [](const std::string& stored) { return cover::Profile::parse(as_bytes(stored)); });
-  if (const auto lack = batch.vetting.lack(path.string())) {
+  if (const auto lack = batch.lack(path.string())) {
     throw Error("nothing was changed: {}", *lack);
   }
   return batch;

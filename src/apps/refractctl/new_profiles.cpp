@@ -41,7 +41,7 @@ bool is_probe_of(cover::Profile old, const cover::Profile& profile) try {
 // Why it cannot take the place of `listed`. The same visits may have been stored anew, or probed.
 std::optional<std::string> lack_of(const io::Path& path, const io::Path& listed) {
   const auto profile = read_profile(path);
-  auto lack = profile ? profile->vetting.lack(path.string()) : std::nullopt;
+  auto lack = profile ? profile->lack(path.string()) : std::nullopt;
   const auto old = lack ? read_profile(listed) : std::nullopt;
   return old && (old->id == profile->id || is_probe_of(*old, *profile)) ? std::nullopt : lack;
 }

@@ -13,6 +13,7 @@
 #include "io/survey/crawler.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/survey/limits_probe.hpp"
+#include "io/survey/socket_trial.hpp"
 #include "io/system/files.hpp"
 #include "wire/error.hpp"
 
@@ -122,6 +123,9 @@ void probe(const io::FleetFiles& files, const Options& options) {
   // Before any of its visits is made.
   if (!profile.vetting.probed) {
     keep_public(profile, site, examiner.pem, options);
+  }
+  if (const auto objection = io::try_sockets(site, profile)) {
+    fmt::print("warning: {}\n", *objection);
   }
   io::probe_limits(site, profile, 1s * options.seconds);
   profile.vetting.probed = true;

@@ -16,6 +16,7 @@
 #include "io/survey/extension.hpp"
 #include "io/survey/limits_probe.hpp"
 #include "io/survey/profile_size.hpp"
+#include "io/survey/socket_trial.hpp"
 #include "io/survey/verdict.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/yardstick.hpp"
@@ -191,6 +192,9 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
     throw io::Unfit("{}", absl::StrJoin(learned.warnings, "; "));
   }
   cover::Profile profile = cover::Profile::parse(learned.profile);
+  if (auto objection = io::try_sockets(site, profile)) {
+    found.warnings.push_back(std::move(*objection));
+  }
   if (const auto flaw = flaw_of(profile, site.persona)) {
     throw Error("{}", *flaw);
   }
@@ -446,7 +450,7 @@ void renew_timers(const Examiner& examiner, const config::Decoy& table, const Pa
 
 bool is_up_to_standard(const std::string& stored, const tls::Persona& persona) try {
   const cover::Profile profile = cover::Profile::parse(as_bytes(stored));
-  return !profile.vetting.lack("") && !flaw_of(profile, persona);
+  return !profile.lack("") && !flaw_of(profile, persona);
 } catch (const Error&) {
   return false;
 }
