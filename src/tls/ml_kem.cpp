@@ -1,7 +1,5 @@
 #include "tls/ml_kem.hpp"
 
-#include <bit>
-
 #include "crypto/key.hpp"
 #include "tls/openssl.hpp"
 
@@ -20,8 +18,15 @@ constexpr size_t kVBits = 4;
 using Poly = std::array<uint32_t, kN>;
 using Vector = std::array<Poly, kRank>;
 
+enum Keccak : uint8_t { kShake128, kShake256, kSha3With256, kSha3With512 };
+
 template <size_t N>
-ByteArray<N> keccak(const EVP_MD* kind, ByteView first, ByteView second = {}) {
+ByteArray<N> keccak(Keccak which, ByteView first, ByteView second = {}) {
+  // Fetched once: libcrypto's implicit look-up costs more than hashing a block.
+  static const std::array kKinds{
+      EVP_MD_fetch(nullptr, "SHAKE128", nullptr), EVP_MD_fetch(nullptr, "SHAKE256", nullptr),
+      EVP_MD_fetch(nullptr, "SHA3-256", nullptr), EVP_MD_fetch(nullptr, "SHA3-512", nullptr)};
+  const EVP_MD* kind = kKinds[which];
   const HashContext context(EVP_MD_CTX_new());
   ByteArray<N> out;
   require(EVP_DigestInit(context.get(), kind) == 1 &&
@@ -47,18 +52,19 @@ constexpr auto kZetas = [] {
   return zetas;
 }();
 
-// Algorithm 9.
+// Algorithm 9. Each of the seven rounds adds at most kQ to a sum, so those are reduced only once.
 Poly transform(Poly f) {
   for (size_t span = kN / 2; span >= 2; span /= 2) {
     for (size_t start = 0; start < kN; start += 2 * span) {
       const uint32_t zeta = kZetas[(kN + start) / (2 * span)];
       for (size_t i = start; i < start + span; ++i) {
         const uint32_t turned = zeta * f[i + span] % kQ;
-        f[i + span] = (f[i] + kQ - turned) % kQ;
-        f[i] = (f[i] + turned) % kQ;
+        f[i + span] = f[i] + kQ - turned;
+        f[i] += turned;
       }
     }
   }
+  std::ranges::transform(f, f.begin(), [](uint32_t x) { return x % kQ; });
   return f;
 }
 
@@ -101,13 +107,12 @@ Poly add(Poly a, const Poly& b) {
   return a;
 }
 
-// The index-th of the little-endian numbers of so many bits.
+// The index-th of the little-endian numbers of so many bits. With 1, 4, 10 or 12, none spans more
+// than two bytes.
 uint32_t number_at(ByteView bytes, size_t index, size_t bits) {
-  uint32_t window = 0;
-  for (size_t i = index * bits / 8, shift = 0; 8 * i < (index + 1) * bits; ++i, shift += 8) {
-    window |= uint32_t{bytes[i]} << shift;
-  }
-  return window >> (index * bits % 8) & ((1U << bits) - 1);
+  const size_t start = index * bits;
+  const uint32_t window = bytes[start / 8] | uint32_t{bytes[(start + bits - 1) / 8]} << 8;
+  return window >> (start % 8) & ((1U << bits) - 1);
 }
 
 // Section 4.2.1: Compress and ByteEncode. Twelve bits hold a coefficient as it is.
@@ -134,23 +139,24 @@ Poly unpack(ByteView bytes, size_t bits) {
 
 // Algorithm 7. By appendix B, 840 bytes fall short less than once in 2^256 tries.
 Poly uniform(ByteView rho, uint8_t row, uint8_t column) {
-  const auto stream = keccak<840>(EVP_shake128(), rho, ByteArray<2>{column, row});
+  const auto stream = keccak<840>(kShake128, rho, ByteArray<2>{column, row});
   Poly f{};
   for (size_t i = 0, found = 0; found < kN && i < 8 * stream.size() / kExactBits; ++i) {
-    if (const uint32_t x = number_at(stream, i, kExactBits); x < kQ) {
-      f[found++] = x;
-    }
+    // One in five is too large, at random, so a branch would often be guessed wrong.
+    f[found] = number_at(stream, i, kExactBits);
+    found += f[found] < kQ ? 1 : 0;
   }
   return f;
 }
 
 // Algorithm 8, with eta = 2.
 Poly noise(ByteView seed, uint8_t counter) {
-  const auto stream = keccak<128>(EVP_shake256(), seed, ByteArray<1>{counter});
+  const auto stream = keccak<128>(kShake256, seed, ByteArray<1>{counter});
   Poly f;
   for (size_t i = 0; i < kN; ++i) {
     const uint32_t four = number_at(stream, i, 4);
-    f[i] = (kQ + std::popcount(four & 3) - std::popcount(four >> 2)) % kQ;
+    const uint32_t pairs = (four & 5) + (four >> 1 & 5);
+    f[i] = (kQ + (pairs & 3) - (pairs >> 2)) % kQ;
   }
   return f;
 }
@@ -160,7 +166,7 @@ Poly noise(ByteView seed, uint8_t counter) {
 // Algorithm 13.
 struct MlKem::KeyPair {
   explicit KeyPair(ByteView seed) : z(to_bytes(seed.last(32))) {
-    const auto both = keccak<64>(EVP_sha3_512(), seed.first(32), ByteArray<1>{kRank});
+    const auto both = keccak<64>(kSha3With512, seed.first(32), ByteArray<1>{kRank});
     const ByteView rho = ByteView(both).first(32);
     const ByteView sigma = ByteView(both).last(32);
     for (uint8_t i = 0; i < kRank; ++i) {
@@ -172,7 +178,7 @@ struct MlKem::KeyPair {
       pack(public_key, t[i], kExactBits);
     }
     append(public_key, rho);
-    public_hash = keccak<32>(EVP_sha3_256(), public_key);
+    public_hash = keccak<32>(kSha3With256, public_key);
   }
 
   // Algorithm 14.
@@ -219,11 +225,11 @@ const Bytes& MlKem::public_key() const { return keys_->public_key; }
 ByteArray<32> MlKem::decapsulate(ByteView ciphertext) const {
   const KeyPair& keys = *keys_;
   const Bytes message = keys.decrypt(ciphertext);
-  const auto both = keccak<64>(EVP_sha3_512(), message, keys.public_hash);
+  const auto both = keccak<64>(kSha3With512, message, keys.public_hash);
   const bool honest =
       crypto::same_bytes(keys.encrypt(message, ByteView(both).last(32)), ciphertext);
   const auto keep = static_cast<uint8_t>(-static_cast<int>(honest));
-  auto secret = keccak<32>(EVP_shake256(), keys.z, ciphertext);
+  auto secret = keccak<32>(kShake256, keys.z, ciphertext);
   for (size_t i = 0; i < secret.size(); ++i) {
     secret[i] ^= (secret[i] ^ both[i]) & keep;
   }

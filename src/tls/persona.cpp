@@ -114,9 +114,18 @@ std::optional<Alert> Persona::alert_for(ChainVerdict verdict) const {
   }
 }
 
+// It is asked for each record, so it reads no further than it must.
 bool Persona::is_boringssl() const {
-  const auto parsed = ClientHello::parse(hello);
-  return parsed && std::ranges::any_of(parsed->cipher_suites, is_grease);
+  constexpr size_t kVersionAndRandom = 2 + 32;
+  Reader in(hello);
+  in.bytes(kVersionAndRandom);
+  in.prefixed(1);
+  for (Reader suites(in.prefixed(2)); suites.remaining() >= 2;) {
+    if (is_grease(suites.u16())) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void Persona::infer_socket_habits() {

@@ -281,15 +281,19 @@ void Candidates::forget_opted_out() {
   });
 }
 
-bool Candidates::forget_withdrawn() {
-  bool any = std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; }) > 0;
+bool Candidates::any_withdrawn() const {
+  return std::ranges::any_of(all_, [](const auto& entry) {
+    return entry.second.is_withdrawn || !entry.second.withdrawn_endpoints.empty();
+  });
+}
+
+void Candidates::forget_withdrawn() {
+  std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; });
   for (auto& [name, each] : all_) {
     if (!std::exchange(each.withdrawn_endpoints, {}).empty()) {
       each.is_member = false;
-      any = true;
     }
   }
-  return any;
 }
 
 Candidate* Candidates::likeliest(Kind kind) {

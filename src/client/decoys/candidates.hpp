@@ -105,8 +105,9 @@ class Candidates {
   // site has opted out.
   void set_bundled(const config::Bundle& bundle);
   void set_listed(const std::vector<config::Listing>& listings);
-  // Decoys and endpoints. Returns whether there were any.
-  bool forget_withdrawn();
+  // Decoys and endpoints.
+  [[nodiscard]] bool any_withdrawn() const;
+  void forget_withdrawn();
   // It is no member afterwards, and is gone if the starter shows that it has opted out.
   void set_starter(Candidate& candidate, ByteView starter);
   // Whose hello goes before these visits: null for the bundle's persona, and a built-in one if they

@@ -68,6 +68,18 @@ size_t Deck::most_owed() const {
   return std::ranges::max_element(strata_, {}, &Stratum::owed) - strata_.begin();
 }
 
+float Deck::mean_of(const PerStratum& figures) const {
+  float sum = 0;
+  float count = 0;
+  for (size_t index = 0; index < figures.size(); ++index) {
+    if (!strata_[index].seeds.empty()) {
+      sum += figures[index];
+      ++count;
+    }
+  }
+  return sum / count;
+}
+
 Card Deck::play(size_t stratum) {
   Stratum& played = strata_.at(stratum);
   Card card = std::move(played.card);

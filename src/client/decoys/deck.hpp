@@ -35,7 +35,12 @@ struct Card {
 // is drawn blindly, and its stratum is owed one. Debts are bounded by a share of the visits played,
 // so the strata's shares never differ by more than that from those of blind draws.
 class Deck {
+  static constexpr size_t kSizes = 4;
+  static constexpr size_t kPaces = 3;
+
  public:
+  using PerStratum = std::array<float, kSizes * kPaces>;
+
   struct Stratum {
     Card card;
     // Blind draws less plays.
@@ -65,21 +70,16 @@ class Deck {
   // Of what `measure` gives for each card that is shown.
   template <typename Measure>
   [[nodiscard]] float mean(Measure measure) const {
-    float sum = 0;
-    float count = 0;
-    for (const Stratum& stratum : strata_) {
-      if (!stratum.seeds.empty()) {
-        sum += measure(stratum.card);
-        ++count;
-      }
+    PerStratum figures{};
+    for (size_t index = 0; index < figures.size(); ++index) {
+      figures[index] = strata_[index].seeds.empty() ? 0 : measure(strata_[index].card);
     }
-    return sum / count;
+    return mean_of(figures);
   }
+  // Over the strata that show a card.
+  [[nodiscard]] float mean_of(const PerStratum& figures) const;
 
  private:
-  static constexpr size_t kSizes = 4;
-  static constexpr size_t kPaces = 3;
-
   struct Draw {
     cover::Hand::Pick pick;
     float bytes = 0;

@@ -73,13 +73,17 @@ void WorkingSet::note_round_trips() {
 // A site, address or port that is listed no more is kept until the others could fetch a list that
 // has it again.
 void WorkingSet::forget_withdrawn() {
+  if (!candidates_.any_withdrawn()) {
+    return;
+  }
   Decoys listed;
   for (const Group& group : groups_) {
     std::ranges::copy_if(group.members, std::back_inserter(listed), [&](const auto& member) {
       return works_as_listed(*member, candidate_of(*member));
     });
   }
-  if (can_load_a_page(listed) && candidates_.forget_withdrawn()) {
+  if (can_load_a_page(listed)) {
+    candidates_.forget_withdrawn();
     drop_unlisted();
   }
 }

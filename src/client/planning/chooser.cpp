@@ -2,18 +2,14 @@
 
 #include <cmath>
 
+#include "client/planning/expected_wait.hpp"
+
 namespace refract::client {
 namespace {
 
 constexpr float kMegabyte = 1e6;
 // The bytes of a visit that Demand::surcharge is paid on.
 constexpr float kSurcharged = 120e3;
-
-// The share of the link's peak rate that flows can be expected to fill.
-constexpr float kLinkShare = 1.3F;
-
-// A short message that would wait for longer gets a visit of its own.
-constexpr float kLongestWait = 0.71F;
 
 // Every stratum is played in the end, so a card's own size counts only in part toward its price.
 // Each visit that its stratum is owed takes this share of a mean visit off.
@@ -26,7 +22,7 @@ constexpr float kPoorWinRate = 0.66F;
 
 // The bytes a second that a backlog gets at any price, over this long.
 constexpr float kLeastRate = 16e3;
-constexpr Duration kReliefSpan = 3200ms;
+constexpr Duration kReliefSpan = ExpectedWait::kSpan;
 // A visit that sends no more the other way in that time may start though the link is full there.
 constexpr float kLightLoad = 36e3;
 
@@ -36,76 +32,15 @@ constexpr float kCallThrift = 0.015F;
 // A visit is judged by this much of its start. Later gaps are left to later visits.
 constexpr Duration kOutlook = 500ms;
 
-struct Queue {
-  float known;
-  const Series& expected;
-  float link;
-};
-
-// How much of each bin counts toward a queue's cost.
-Series counted_seconds(float fades_from) {
-  const float end = ratio(kReliefSpan, 1s);
-  const float fading = std::max(end - fades_from, width_of(0));
-  Series counted;
-  for (size_t bin = 0; bin < kBins; ++bin) {
-    counted[bin] = width_of(bin) * std::clamp((end - start_of(bin)) / fading, 0.0F, 1.0F);
-  }
-  return counted;
-}
-
-// The seconds that a queue costs. Bytes left at the end cost `later` each, since a visit that takes
-// them now spares one then.
-float queueing(const Queue& queue, const Worth::Queueing& worth, const Series& counted,
-               const Series& room, float later) {
-  float waiting = queue.known;
-  // Room that the link has not got round to is still there.
-  float unserved = 0;
-  float seconds = 0;
-  for (size_t bin = 0; bin < kBins; ++bin) {
-    unserved += room[bin];
-    const float served = std::min(unserved, queue.link * width_of(bin));
-    unserved -= served;
-    waiting = std::max(waiting + queue.expected[bin] - served, 0.0F);
-    const float weight = worth.most / (waiting + worth.half) + worth.per_megabyte / kMegabyte;
-    seconds += waiting * weight * counted[bin];
-  }
-  return seconds + later * waiting;
-}
-
-// The seconds that it costs for short messages to wait for room.
-float slot_wait(const Series& exchanges, const Series& room, const Worth::Message& worth) {
-  float total = 0;
-  float wait = kLongestWait;
-  for (size_t bin = kBins; bin-- > 0;) {
-    const float missed = std::max(1 - room[bin] / worth.bytes, 0.0F);
-    wait = std::min(missed * (wait + width_of(bin)), kLongestWait);
-    total += exchanges[bin] * wait;
-  }
-  return worth.weight * total;
-}
-
-float expected_wait(const Demand& demand, const Forecast& supply, float later) {
-  // Room that waits in the kernel is filled already, and of no use to bytes that come later.
-  const float link_up = demand.up > 0 ? demand.link_up : INFINITY;
-  const Worth& worth = demand.worth;
-  const Series counted = counted_seconds(worth.fades_from);
-  const float link_down = kLinkShare * demand.link_down;
-  float queues = 0;
-  for (const auto& [up, down] : demand.expected) {
-    queues += queueing({demand.up, up, link_up}, worth.up, counted, supply.up, later) +
-              queueing({demand.down, down, link_down}, worth.down, counted, supply.down, later);
-  }
-  return slot_wait(demand.exchanges, supply.up, worth.request) +
-         slot_wait(demand.exchanges, supply.down, worth.answer) +
-         queues / static_cast<float>(demand.expected.size());
+float chance_of_takeover(const Decoy& decoy) {
+  const float win_rate = decoy.standing().win_rate;
+  return win_rate < kPoorWinRate ? win_rate : decoy.works() ? 1 : kHope;
 }
 
 // What `measure` gives for a decoy's mean visit, less the chance that it is not taken over.
 template <typename Measure>
 float typically(const Decoy& decoy, Measure measure) {
-  const float win_rate = decoy.standing().win_rate;
-  const float chance = win_rate < kPoorWinRate ? win_rate : decoy.works() ? 1 : kHope;
-  return chance * decoy.deck().mean(measure);
+  return chance_of_takeover(decoy) * decoy.deck().mean(measure);
 }
 
 Pick any_visit(const std::shared_ptr<Decoy>& decoy) { return {decoy, decoy->deck().most_owed()}; }
@@ -146,12 +81,15 @@ float price_later(const Demand& demand, const Decoys& decoys, const Prices& pric
 std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& supply,
                                        const Decoys& decoys, const Prices& prices) {
   const float later = price_later(demand, decoys, prices);
-  const float before = expected_wait(demand, supply, later);
-  const auto saving = [&](const Card& card) {
-    Forecast with = supply;
-    with.add(card.forecast);
-    const float cover = std::max(card.timeline.sent_bytes() - demand.up, 0.0F);
-    return before - expected_wait(demand, with, later) - prices.upward * cover;
+  const ExpectedWait wait(demand, supply, later);
+  const float before = wait.with_no_visit();
+  const auto savings = [&](const Deck& deck) {
+    Deck::PerStratum saved = wait.with_each_card(deck);
+    for (size_t index = 0; index < saved.size(); ++index) {
+      const float sent = deck.strata()[index].card.timeline.sent_bytes();
+      saved[index] = before - saved[index] - prices.upward * std::max(sent - demand.up, 0.0F);
+    }
+    return saved;
   };
   const auto price = [&](float bytes) {
     return prices.thrift * charged_bytes(demand, bytes, prices) / kMegabyte;
@@ -159,18 +97,21 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
   // A decoy is judged by all its strata. Were it judged by the visit that is due, poor ones would
   // wait for ever, and a decoy that is seldom used would show only its best.
   auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
-    const float cost = price(decoy.deck().mean_wire_bytes() + prices.holding(decoy));
-    return before <= cost ? 0 : typically(decoy, saving) / cost - 1;
+    const Deck& deck = decoy.deck();
+    const float cost = price(deck.mean_wire_bytes() + prices.holding(decoy));
+    return before <= cost ? 0 : chance_of_takeover(decoy) * deck.mean_of(savings(deck)) / cost - 1;
   });
   if (pick) {
     const Deck& deck = pick->decoy->deck();
-    const auto profit = [&](const Deck::Stratum& stratum) {
+    Deck::PerStratum profits = savings(deck);
+    for (size_t index = 0; index < profits.size(); ++index) {
+      const Deck::Stratum& stratum = deck.strata()[index];
       const float mean = deck.mean_wire_bytes();
       const float bytes = std::lerp(mean, stratum.card.timeline.wire_bytes(), kOwnSize) -
                           kDebtCredit * mean * static_cast<float>(stratum.owed);
-      return deck.may_play(stratum) ? saving(stratum.card) - price(bytes) : -INFINITY;
-    };
-    pick->stratum = std::ranges::max_element(deck.strata(), {}, profit) - deck.strata().begin();
+      profits[index] = deck.may_play(stratum) ? profits[index] - price(bytes) : -INFINITY;
+    }
+    pick->stratum = std::ranges::max_element(profits) - profits.begin();
   }
   return pick;
 }
