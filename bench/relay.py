@@ -153,7 +153,6 @@ def main() -> int:
     arguments.add_argument("--only", nargs="+", choices=list(PARTS), default=list(PARTS))
     arguments.add_argument("--seconds", type=int, default=8, help="of each throughput run")
     arguments.add_argument("--taps", type=int, nargs="+", default=[2, 24], help="for pages")
-    arguments.add_argument("--tap-queues", type=int, default=1, help="of each port, for pages")
     arguments.add_argument("--relays", type=int, default=1, help="for pages")
     arguments.add_argument("--shards-each", type=int, default=1, help="of those relays")
     arguments.add_argument("--queue-ms", type=float, default=0, help="on the way to each decoy")

@@ -5,7 +5,7 @@ import sys
 from argparse import Namespace
 from dataclasses import dataclass
 from operator import attrgetter
-from typing import Callable, ContextManager
+from typing import Any, Callable, ContextManager
 
 from bench import relay_pages
 from bench.crowds import PATIENCE_SECONDS
@@ -28,17 +28,16 @@ def _running(args: Namespace, taps: int) -> ContextManager[PagesRig]:
     return relay_pages.running(
         Options(seed=args.seed, taps=taps, relays=args.relays, shards=args.shards_each,
                 slow_relays=args.slow, surveyed=args.surveyed, persona=args.persona,
-                queue_ms=args.queue_ms),
-        args.tap_queues)
+                queue_ms=args.queue_ms))
 
 
-def _step(rig: PagesRig, rate: float, **options: float) -> Step:
+def _step(rig: PagesRig, rate: float, **options: Any) -> Step:
     step = rig.step(rate, **options)
     print(step, file=sys.stderr)
     return step
 
 
-def _is_within(step: Step, median: float = MEDIAN, wire: float = WIRE) -> bool:
+def is_within(step: Step, median: float = MEDIAN, wire: float = WIRE) -> bool:
     return (step.median_ratio <= median and step.p99_ratio <= P99 and step.wire <= wire
             and not step.failed)
 
@@ -55,8 +54,8 @@ class Search:
 
     def _copes(self, step: Step) -> bool:
         light = self.steps[0]
-        return _is_within(step, max(MEDIAN, SLIP * light.median_ratio),
-                          max(WIRE, SLIP * light.wire))
+        return is_within(step, max(MEDIAN, SLIP * light.median_ratio),
+                         max(WIRE, SLIP * light.wire))
 
     def _best(self, passes: Callable[[Step], bool]) -> Step | None:
         return max((step for step in self.steps if passes(step)), key=attrgetter("offered"),
@@ -68,7 +67,7 @@ class Search:
 
     @property
     def within_limits(self) -> Step | None:
-        return self._best(_is_within)
+        return self._best(is_within)
 
     def _above(self, best: Step) -> float | None:
         """Aims at a full core until a step has failed, and then halves the gap."""

@@ -58,7 +58,7 @@ def shell(lab: Lab, host: Host | str, *lines: str) -> None:
     lab.output(host, ["sh", "-ec", "\n".join(lines)])
 
 
-def _mask(cores: Sequence[int]) -> str:
+def mask_of(cores: Sequence[int]) -> str:
     digits = f"{sum(1 << core for core in cores):x}"
     return ",".join(digits[max(end - 8, 0):end] for end in reversed(range(len(digits), 0, -8)))
 
@@ -66,7 +66,7 @@ def _mask(cores: Sequence[int]) -> str:
 def steer(lab: Lab, host: Host, interface: str, cores: Sequence[int]) -> None:
     """Spreads the host's own TCP over these cores, so that its port is soon polled again."""
     shell(lab, host, f"for q in /sys/class/net/{interface}/queues/rx-*; do",
-          f"echo {_mask(cores)} > $q/rps_cpus; done")
+          f"echo {mask_of(cores)} > $q/rps_cpus; done")
 
 
 def _poll(lab: Lab, host: Host | str, interface: str, every_us: int,
@@ -90,7 +90,7 @@ def poll_on_cores(lab: Lab, host: Host, interface: str, every_us: int, cores: Se
     for queue, core in enumerate(cores):
         senders = f"/sys/class/net/{port}/queues/tx-{queue}/xps_cpus"
         if len(cores) > 1:
-            shell(lab, peer, f"echo {_mask([core])} > {senders}")
+            shell(lab, peer, f"echo {mask_of([core])} > {senders}")
         with confined_to([core]), lab.inside(peer):
             with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as raw:
                 raw.sendto(bytes(60), (port, 0))
@@ -98,25 +98,33 @@ def poll_on_cores(lab: Lab, host: Host, interface: str, every_us: int, cores: Se
             shell(lab, peer, f"echo 0 > {senders}")
 
 
-def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
-                    cores: Sequence[int], idle_polls: int = FOR_EVER) -> set[int]:
-    """Returns the threads, one for each queue."""
+def start_threads(lab: Lab, host: Host | str, interface: str) -> list[int]:
+    """Gives each receive queue a thread, and returns them in the order of the queues."""
     def threads() -> set[int]:
         rows = map(str.split, run(["ps", "-o", "pid=,comm=", "--ppid", 2]).splitlines())
         return {int(row[0]) for row in rows if row[1].startswith(f"napi/{interface}"[:15])}
 
-    _poll(lab, host, interface, every_us, idle_polls)
+    def napi_id(pid: int) -> int:
+        return int(Path(f"/proc/{pid}/comm").read_text().rpartition("-")[2])
+
     before = threads()
     shell(lab, host, f"echo 1 > /sys/class/net/{interface}/threaded")
-    started = threads() - before
-    for pid in sorted(started):
+    return sorted(threads() - before, key=napi_id)
+
+
+def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
+                    cores: Sequence[int], idle_polls: int = FOR_EVER) -> set[int]:
+    """Returns the threads, one for each queue."""
+    _poll(lab, host, interface, every_us, idle_polls)
+    started = start_threads(lab, host, interface)
+    for pid in started:
         # XDP picks the next queue by its core, so a thread that moved would reorder frames.
         core = min(cores, key=_threads_on.__getitem__)
         _threads_on[core] += 1
         os.sched_setaffinity(pid, [core])
         # A veth's ring holds 256 frames, and overflows if its thread waits behind a program.
         os.setpriority(os.PRIO_PROCESS, pid, -20)
-    return started
+    return set(started)
 
 
 def deepen(lab: Lab, host: Host | str, interface: str) -> None:
@@ -147,10 +155,9 @@ def tap_ports(tap: Host) -> list[tuple[str, str, str]]:
             (TAP_EAST, INTERNET, east_port(tap.name))]
 
 
-def set_tap_apart(lab: Lab, tap: Host, cores: Cores, queues: int) -> None:
+def set_tap_apart(lab: Lab, tap: Host, cores: Cores) -> None:
     """Likewise, but a port is polled only while frames keep coming, as there may be many taps."""
     for interface, fabric, port in tap_ports(tap):
-        set_queues(lab, tap, interface, fabric, port, queues)
         poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
         poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
         deepen(lab, fabric, port)

@@ -5,18 +5,19 @@ import random
 import sys
 import time
 from collections import Counter, defaultdict
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from itertools import accumulate, chain, pairwise, repeat
-from typing import Iterable, Iterator
+from typing import Callable, ContextManager, Iterable, Iterator
 
-from bench import crowds
+from bench import crowds, tap_queues
 from bench.affinity import confined_to
 from bench.busy_time import busy_seconds
 from bench.crowds import Crowd
 from bench.relay_cores import (Cores, cpu_seconds, pin, set_relay_apart, set_tap_apart,
                                stolen_seconds)
 from bench.relay_profile import Profile
+from bench.tap_queues import TapCores
 from bench.users import quantile
 from lab import fleet, lifecycle, links, network, profiles, station, wiring
 from lab.errors import LabError
@@ -115,6 +116,8 @@ class PagesRig:
         self._crowd = Crowd(lab, len(cores.others))
         self._wired = 0
         self.is_profiled = False
+        # Of a tap that has several queues, by its interfaces.
+        self.port_threads: dict[str, list[int]] = {}
         self._direct: dict[int, float] = {}
 
     def _totals(self) -> Counter[str]:
@@ -199,11 +202,13 @@ class PagesRig:
         gaps = list(accumulate(draw.expovariate(1) for _ in users))
         return [(user, start + _STEP_SECONDS * gap / gaps[-1]) for user, gap in zip(users, gaps)]
 
-    def step(self, rate: float, newcomers: float = 0, patience: float = 25) -> Step:
+    def step(self, rate: float, newcomers: float = 0, patience: float = 25,
+             beside: Callable[[float], ContextManager[object]] = nullcontext) -> Step:
         """Newcomers come on top, with no tunnel yet, and their waits are not judged.
 
         A load has failed if it has not ended `patience` seconds after the last began. With no
-        patience only the rates and the cores of the step mean anything.
+        patience only the rates and the cores of the step mean anything. `beside` is told when the
+        counted seconds will begin, and is left when they end.
         """
         counted, count = round(rate * COUNTED_SECONDS), round(rate * _STEP_SECONDS)
         # The counted pages are the same ones in every step, and more.
@@ -217,12 +222,13 @@ class PagesRig:
         self._crowd.order("page", self._arrivals(users, start))
         for verb in ("join", "page"):
             self._crowd.order(verb, self._arrivals(strangers, start))
-        _sleep_until(start + FILLING_SECONDS)
-        before = self._totals()
-        profile = (Profile(self.lab.dir / "perf.data", self._cores.measured, self._tap_cores)
-                   if self.is_profiled else None)
-        _sleep_until(start + _STEP_SECONDS)
-        done = self._totals()
+        with beside(start + FILLING_SECONDS):
+            _sleep_until(start + FILLING_SECONDS)
+            before = self._totals()
+            profile = (Profile(self.lab.dir / "perf.data", self._cores.measured, self._tap_cores)
+                       if self.is_profiled else None)
+            _sleep_until(start + _STEP_SECONDS)
+            done = self._totals()
         done.subtract(before)
         if profile:
             profile.stop()
@@ -269,18 +275,31 @@ class PagesRig:
             done["stolen"] / seconds, dict(missed), _p99_ms(done, _LATE))
 
 
-def _share_out(cores: list[int], taps: int) -> list[list[int]]:
-    """For the decoys, the taps, the far ends of the nodes' wires, and the rest.
+@dataclass(frozen=True)
+class Layout:
+    """The cores of each part of the lab."""
 
-    A far end drops frames if it waits a millisecond for a core.
-    """
-    parts = 5, 7 if taps <= 2 else 4, 8
-    ends = [0, *accumulate(round(len(cores) / each) for each in parts), len(cores)]
-    return [cores[start:end] or cores for start, end in pairwise(ends)]
+    shards: list[int]
+    taps: list[int]
+    decoys: list[int]
+    # For the far ends of the nodes' wires, which drop frames if they wait a millisecond for a core.
+    wires: list[int]
+    others: list[int]
+    # For a lone tap with several queues. Its daemon then has `taps`.
+    queues: TapCores | None = None
+
+    @staticmethod
+    def usual(shards: int, taps: int) -> "Layout":
+        split = Cores.split(shards)
+        cores, parts = split.others, (5, 7 if taps <= 2 else 4, 8)
+        ends = [0, *accumulate(round(len(cores) / each) for each in parts), len(cores)]
+        decoys, of_taps, wires, others = (cores[start:end] or cores
+                                          for start, end in pairwise(ends))
+        return Layout(split.measured, of_taps, decoys, wires, others)
 
 
 @contextmanager
-def running(wanted: Options, tap_queues: int = 1) -> Iterator[PagesRig]:
+def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]:
     """With offloads off, and on split routes unless there is only one tap.
 
     Each shard has a core of its own, and the taps and the decoys have some.
@@ -290,11 +309,10 @@ def running(wanted: Options, tap_queues: int = 1) -> Iterator[PagesRig]:
     options = replace(wanted, groups=max(1, taps // 3), clients=1, tap_flows=600_000 // taps,
                       routes="split" if taps > 1 else "symmetric",
                       visits=0 if wanted.surveyed else 120)
-    name, split = f"{lab_name()}-relay", Cores.split(wanted.relays * shards)
-    if len(split.measured) < wanted.relays * shards:
+    name, layout = f"{lab_name()}-relay", layout or Layout.usual(wanted.relays * shards, taps)
+    if len(layout.shards) < wanted.relays * shards:
         raise LabError(f"{wanted.relays * shards} shards need as many cores")
-    decoy_cores, tap_cores, wire_cores, others = _share_out(split.others, taps)
-    cores = Cores(split.measured, others)
+    cores = Cores(layout.shards, layout.others)
     learned = profiles.learned(name, options)
     with lifecycle.cleaned_up(name), confined_to(cores.others):
         lab = lifecycle.make_folder(name, options)
@@ -304,19 +322,26 @@ def running(wanted: Options, tap_queues: int = 1) -> Iterator[PagesRig]:
         links.launch(lab, _LINK_FLAGS, {INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
         links.load(lab, Conditions(), (wiring.internet(lab.plan, Conditions()),
                                        wiring.backplane(lab.plan, Conditions())))
-        with confined_to(decoy_cores):
+        with confined_to(layout.decoys):
             lifecycle.start_sites(lab)
         crowds.serve(lab, math.ceil(share / 4))
         relays = {relay: cores.measured[index * shards:][:shards]
                   for index, relay in enumerate(lab.plan.relays)}
         for relay, its_cores in relays.items():
-            set_relay_apart(lab, relay, Cores(its_cores, wire_cores))
+            set_relay_apart(lab, relay, Cores(its_cores, layout.wires))
+        threads = {}
         for tap in lab.plan.taps:
-            set_tap_apart(lab, tap, Cores(tap_cores, wire_cores), tap_queues)
+            if layout.queues:
+                threads = tap_queues.set_up(lab, tap, layout.queues, layout.wires)
+            else:
+                set_tap_apart(lab, tap, Cores(layout.taps, layout.wires))
         fleet.create(lab, learned)
-        with confined_to(tap_cores):
+        with confined_to(layout.taps):
             in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)
         in_parallel(lambda node: station.wait_ready(lab, node), lab.plan.nodes)
         for relay, its_cores in relays.items():
             pin(lab.pid(relay, station.JOB) or 0, its_cores)
-        yield PagesRig(lab, cores, tap_cores, decoy_cores)
+        rig = PagesRig(lab, cores, layout.queues.all if layout.queues else layout.taps,
+                       layout.decoys)
+        rig.port_threads = threads
+        yield rig

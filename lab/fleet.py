@@ -75,7 +75,8 @@ def _text(plan: Plan, persona: str, listed: Container[str]) -> str:
     for number, tap in enumerate(plan.taps, 1):
         lines += _node("[[tap]]", tap, number, client_interface=TAP_WEST, decoy_interface=TAP_EAST,
                        backplane_interface=BACKPLANE_INTERFACE, max_flows=plan.options.tap_flows,
-                       clients=plan.prefixes(tap), source_filter=True)
+                       checkers=plan.options.checkers, clients=plan.prefixes(tap),
+                       source_filter=True)
         lines += ["second_way = true"] * (plan.options.warden == "drains")
     for number, relay in enumerate(plan.relays, 1 + len(plan.taps)):
         lines += _node("[[relay]]", relay, number, shards=plan.options.shards)

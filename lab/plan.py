@@ -70,6 +70,7 @@ class Options:
     # is not what ships. Turn it on to study overload. See journal/decisions/load-rig.md.
     slow_relays: bool = False  # from the sanitizer build, which stands for a slower machine
     tap_flows: int = 50_000
+    checkers: int = 1  # of each tap
     # Steadies timing; that gain was not measured alone. Off, since the lab then wants the machine
     # to itself. Turn it on for the classifier and for timings. See journal/decisions/tells.md.
     apart: bool = False  # links, relays and the other hosts each get cores of their own

@@ -19,6 +19,7 @@ void add_play(CLI::App& app, PlayOptions& options) {
   command.add_option("--trace", options.trace,
                      "standard, smallest, unlisted, flood, or a capture file");
   command.add_option("--seed", options.seed);
+  command.add_option("--at", options.at, "When to begin, in Unix time");
   command.add_option("--seconds", options.seconds)->check(CLI::Range(0.01, 600.0));
   command.add_option("--rate", options.frames_per_second, "Frames/s")->check(CLI::PositiveNumber);
   command.add_option("--hellos", options.hellos_per_second, "Candidate hellos/s");
@@ -26,7 +27,7 @@ void add_play(CLI::App& app, PlayOptions& options) {
   command.add_option("--flows", options.flows, "Concurrent flows");
   command.add_flag("--unpaced", options.unpaced, "As fast as the frames come back");
   command.add_flag("--blind", options.blind, "Overload the link, and check nothing");
-  command.add_flag("!--no-relay", options.relay, "Let the tap hear no relay");
+  command.add_flag("!--no-relay", options.relay, "Do not stand in for the tap's relay");
   command.callback([&] { std::cout << play(options) << '\n'; });
 }
 

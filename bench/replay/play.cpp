@@ -104,7 +104,7 @@ nlohmann::json play(const PlayOptions& options) {
   const io::FleetFiles files(options.fleet_file);
   const config::Fleet fleet = files.fleet();
   const config::NodeKeys keys = files.tap_keys(fleet);
-  const config::Decoy& decoy = fleet.decoys.at(0);
+  const config::Decoy& decoy = fleet.decoys.at(fleet.decoys.size() - 1);
   const Decoys decoys{{decoy.addresses.at(0), decoy.port}, {decoy.addresses.at(1), decoy.port}};
   crypto::Random random(options.seed);
   const std::vector<Script> scripts = scripts_for(options.trace, decoys, random);
@@ -130,8 +130,14 @@ nlohmann::json play(const PlayOptions& options) {
     }
   });
 
-  Listener listener(fleet, files.keys_of(fleet, fleet.relays.at(0)));
-  const Schedule schedule{io::boot_now() + 200ms, duration_cast<Duration>(options.seconds * 1s),
+  std::optional<Listener> listener;
+  if (options.relay) {
+    listener.emplace(fleet, files.keys_of(fleet, fleet.relays.at(0)));
+  }
+  const auto until_due = duration_cast<Duration>(
+      options.at * 1s - std::chrono::system_clock::now().time_since_epoch());
+  const Schedule schedule{io::boot_now() + std::max<Duration>(until_due, 200ms),
+                          duration_cast<Duration>(options.seconds * 1s),
                           options.unpaced ? 0s : count / options.frames_per_second * 1s,
                           options.blind};
   fmt::print("started\n");
@@ -142,14 +148,16 @@ nlohmann::json play(const PlayOptions& options) {
     for (size_t queue = 0; queue < count; ++queue) {
       threads.emplace_back([&, queue] {
         run_on_cpu(options.cpus[queue]);
+        std::this_thread::sleep_for(schedule.start - 200ms - io::boot_now());
         lanes[queue]->run(schedule);
       });
     }
-    if (options.relay) {
-      listener.run_until(schedule.start + schedule.length + 100ms);
+    if (listener) {
+      listener->run_until(schedule.start + schedule.length + 100ms);
     }
   }
-  nlohmann::json summary = summarise(lanes, listener.tagged(), options.seconds);
+  nlohmann::json summary =
+      summarise(lanes, listener ? listener->tagged() : std::set<FlowId>(), options.seconds);
   for_each_at_once(count, [&](uint32_t queue) { lanes[queue].reset(); });
   return summary;
 }

@@ -15,6 +15,8 @@ struct PlayOptions {
   // "standard", "smallest", "unlisted", "flood", or a capture file.
   std::string trace = "standard";
   uint64_t seed = 1;
+  // In Unix time. It starts as soon as it can, if that is later.
+  double at = 0;
   double seconds = 1;
   double frames_per_second = 1e6;
   double hellos_per_second = 25'000;
@@ -26,7 +28,7 @@ struct PlayOptions {
   bool relay = true;
 };
 
-// Prints "started" on a line of its own when the first frame is about to leave.
+// Flows go to the fleet's last decoy. Prints "started" on a line of its own once it is set up.
 nlohmann::json play(const PlayOptions& options);
 
 }  // namespace refract::replay

@@ -6,7 +6,8 @@
 
 namespace refract::replay {
 
-// Hands each frame to the AF_XDP socket of its queue, and drops it if there is none.
+// Hands each frame to the AF_XDP socket of its queue, and drops it if there is none. A lab's own
+// frames pass, so a trace can share a link with them.
 class SocketRedirect {
  public:
   explicit SocketRedirect(const io::Device& device);
