@@ -15,6 +15,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### A relay's speed
 
+- [What a page costs the client's core](decisions/client-cost.md)
 - [A flatter speaking flow, and the relay's own time](decisions/flat-flow.md)
 - [Building the relay by a profile](decisions/guided-build.md)
 - [A rig that fills a shard](decisions/load-rig.md)

@@ -140,7 +140,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3621: dead flows drew no reset while two taps of three hung (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
-- [Bug 3681: a plain WebSocket is no real visit (open)](open/3681-a-plain-socket-is-no-real-visit.md)
 - [Bug 3722: ordinary flows lost packets as a warden opened a link (open)](open/3722-ordinary-packets-lost-as-a-link-opens.md)
 
 ## Fixed
@@ -864,6 +863,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3491: a queue on a rare longer path can drain into a shorter one](fixed/3491-a-queue-on-a-rare-longer-path.md)
 - [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)
 - [Bug 3680: a search for a NAT64 passed for a leak](fixed/3680-a-search-for-a-nat64-passed-for-a-leak.md)
+- [Bug 3681: a plain WebSocket is no real visit (fixed)](fixed/3681-a-plain-socket-is-no-real-visit.md)
 - [Bug 3700: the visitors' lookups passed for a leak](fixed/3700-the-visitors-lookups-passed-for-a-leak.md)
 - [Bug 3720: a session that BIRD lacks kept the hook from taking any link back](fixed/3720-a-deleted-session-stopped-the-hook.md)
 - [Bug 3721: an owner acknowledged less than its decoy had, and the flow hung](fixed/3721-an-owner-acknowledged-less-than-its-decoy.md)
