@@ -102,7 +102,7 @@ def running(args: Namespace, users: int) -> Iterator[Bed]:
         in_parallel(lambda node: station.wait_ready(lab, node), lab.plan.nodes)
         for core in own * (args.speed < 1):
             slow.enter_context(throttle.slowed(core, args.speed))
-        bed = Bed(lab, Crowd(lab, CORES - len(own)), args, random.Random(args.seed), own)
+        bed = Bed(lab, Crowd(lab), args, random.Random(args.seed), own)
         bed.place_relays()
         yield bed
 

@@ -2,20 +2,25 @@
 
 Their flows leave by a cable of their own and do not cross the censor, whose link is folded into
 theirs. Their direct loads take the host's usual cable, over links of the same kind.
+
+Most users have the simulator's TCP, and trade frames with the link simulator in batches, which is
+far cheaper. One in eight has Linux's, to show that they get the same. So has every direct load.
 """
 
+import hashlib
 import json
 import math
+import os
 import signal
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any, Iterable
 
 from bench.relay_cores import shell
-from lab import fleet, network
+from lab import fleet, links, network
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Host, Link, Plan, client_host
 from lab.routes import Conditions, route
-from lab.runtime import BIN, Lab, run
+from lab.runtime import BIN, CORES, Lab, run
 from lab.wiring import BACKPLANE, INTERNET, east_port, west_port
 
 CABLE = "crowd"
@@ -28,6 +33,11 @@ _ETHERNET_HEADER = 14
 # A wake-up for each frame would cost more than all else that the links do.
 LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 300], BACKPLANE: ["--tick-us", 100]}
 Table = dict[str, Any]
+# Processes, of users with the simulator's TCP.
+PROCESSES = max(2, CORES // 2)
+# Set it to 1 to check the simulator's TCP against a whole crowd with Linux's, at a third more cost.
+# See journal/decisions/cheaper-load.md.
+_LINUX_EVERY = int(os.environ.get("CROWD_LINUX_EVERY", "8"))
 
 
 def user(number: int) -> Host:
@@ -37,12 +47,26 @@ def user(number: int) -> Host:
         host, ipv6=f"2001:db8:1:{number % _PREFIXES}::{number:x}:80")
 
 
+def _lot(number: int) -> int:
+    """Has nothing to do with a user's link, address family or route group."""
+    return int.from_bytes(hashlib.blake2s(str(number).encode(), digest_size=4).digest())
+
+
+def has_linux(number: int) -> bool:
+    return _lot(number) % _LINUX_EVERY == 0
+
+
+def _process(number: int, processes: int) -> int:
+    return _lot(number) // _LINUX_EVERY % processes
+
+
 def _in_series(first: Link, *rest: Link) -> dict[str, float]:
     return asdict(replace(first, delay_ms=sum(link.delay_ms for link in (first, *rest)),
                           jitter_ms=sum(link.jitter_ms for link in (first, *rest))))
 
 
-def table(plan: Plan, conditions: Conditions, users: Iterable[int]) -> Table:
+def table(plan: Plan, conditions: Conditions, users: Iterable[int],
+          processes: int = PROCESSES) -> Table:
     """For the internet's link simulator."""
     links: dict[str, dict[str, float]] = {}
     routes = []
@@ -55,7 +79,9 @@ def table(plan: Plan, conditions: Conditions, users: Iterable[int]) -> Table:
         for tap in plan.taps:
             for name in (f"{tap.name}>{decoy.name}", f"{decoy.name}>{tap.name}"):
                 links[name] = asdict(plan.tap_to_decoy(decoy))
-    for host in map(user, users):
+    for number in users:
+        host = user(number)
+        port = PORT if has_linux(number) else f"{PORT}#{_process(number, processes)}"
         near, family = host.addresses[0], 0 if host.ipv4 else 1
         for way, link in zip(("up", "down"), plan.access(host)):
             links[f"{near} {way}"] = _in_series(link, CENSOR_TO_TAP)
@@ -66,13 +92,13 @@ def table(plan: Plan, conditions: Conditions, users: Iterable[int]) -> Table:
         for decoy in plan.decoys:
             far, taps = decoy.addresses[family], route(plan, conditions, host, decoy)
             for tap_name in taps.up:
-                add(PORT, west_port(tap_name), f"{near} up", near, far)
+                add(port, west_port(tap_name), f"{near} up", near, far)
             for tap_name in taps.down:
                 add(decoy.name, east_port(tap_name), f"{decoy.name}>{tap_name}", far, near)
             for tap in plan.route_group(host):
                 add(east_port(tap.name), decoy.name, f"{tap.name}>{decoy.name}", near, far)
         for tap in plan.route_group(host):
-            add(west_port(tap.name), PORT, f"{near} down", "", near)
+            add(west_port(tap.name), port, f"{near} down", "", near)
     return {"links": links, "routes": routes}
 
 
@@ -85,6 +111,8 @@ def plug_in(lab: Lab) -> None:
     host = lab.plan.abroad
     run(["ip", "link", "add", "name", PORT, "netns", lab.namespace(INTERNET), "up", "type", "veth",
          "peer", "name", CABLE, "address", network.INTERNET_MAC, "netns", lab.namespace(host)])
+    for end in (host, INTERNET):
+        shell(lab, end, "sysctl net.unix.max_dgram_qlen=65536")
     shell(lab, host, f"ip link set {CABLE} addrgenmode none", f"ip link set {CABLE} arp off up",
           f"ethtool -K {CABLE} tx off", "sysctl net.ipv6.ip_nonlocal_bind=1",
           "ip route add local 198.18.0.0/16 dev lo", "ip route add local 2001:db8:1::/48 dev lo",
@@ -128,9 +156,13 @@ def read_loads(logs: Iterable[Path]) -> list[Load]:
 class Crowd:
     """Times are the calendar's."""
 
-    def __init__(self, lab: Lab, processes: int) -> None:
+    def __init__(self, lab: Lab, processes: int = PROCESSES) -> None:
+        """`processes` is that of the table."""
         self._lab, self._host = lab, lab.plan.abroad
-        self._jobs = [f"crowd{index}" for index in range(processes)]
+        self._on_wire = [f"crowd{index}" for index in range(processes)]
+        self._on_linux = [f"crowd-linux{index}"
+                          for index in range(math.ceil(2 * processes / _LINUX_EVERY))]
+        self._jobs = self._on_wire + self._on_linux
         for job in self._jobs:
             self._start(job)
 
@@ -138,11 +170,16 @@ class Crowd:
         lab = self._lab
         (lab.dir / job).write_text("")
         lab.log(self._host, job).unlink(missing_ok=True)
+        wire: list[object] = []
+        if job in self._on_wire:
+            control, port = links.control_path(lab, INTERNET), self._on_wire.index(job)
+            workers = sorted(lab.dir.glob(f"{control.name}.worker*"))
+            wire = ["--wire", control, workers[port % len(workers)], port]
         # The links and the station must not wait for a user's core.
         lab.spawn(self._host, job, [
             "nice", BIN / "bench-crowd", "--orders", lab.dir / job, "--seed", lab.plan.seed,
             "--bundle", fleet.bundle_file(lab), "--origin", *lab.plan.origin.addresses,
-            "--patience", PATIENCE_SECONDS,
+            "--patience", PATIENCE_SECONDS, *wire,
             "--profiles", *fleet.fleet_file(lab).parent.glob("*.profile")])
 
     def restart(self) -> None:
@@ -162,7 +199,9 @@ class Crowd:
     def _write(self, orders: Iterable[tuple[int, str, float]]) -> None:
         lines: dict[str, list[str]] = {job: [] for job in self._jobs}
         for number, order, at in orders:
-            lines[self._jobs[number // 4 % len(self._jobs)]].append(
+            is_linux = has_linux(number) or order.startswith("direct")
+            jobs = self._on_linux if is_linux else self._on_wire
+            lines[jobs[_process(number, len(jobs))]].append(
                 f"{at:.6f} {user(number).addresses[0]} {order}\n")
         for job, text in lines.items():
             with (self._lab.dir / job).open("a") as file:
@@ -177,8 +216,10 @@ class Crowd:
 
     def wire_bytes(self) -> int:
         """IP bytes of the users' flows, both ways."""
+        carried = links.ask(self._lab, INTERNET)
         with self._lab.inside(self._host):
             rows = Path("/proc/thread-self/net/dev").read_text().splitlines()
         row = next(line for line in rows if f"{CABLE}:" in line)
         fields = list(map(int, row.partition(":")[2].split()))
-        return fields[0] + fields[8] - _ETHERNET_HEADER * (fields[1] + fields[9])
+        frames = fields[1] + fields[9] + carried["program_frames"]
+        return int(fields[0] + fields[8] + carried["program_bytes"] - _ETHERNET_HEADER * frames)

@@ -113,7 +113,7 @@ class PagesRig:
                  decoy_cores: list[int]) -> None:
         self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
         self._decoy_cores = decoy_cores
-        self._crowd = Crowd(lab, len(cores.others))
+        self._crowd = Crowd(lab)
         self._wired = 0
         self.is_profiled = False
         # Of a tap that has several queues, by its interfaces.

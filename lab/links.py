@@ -18,14 +18,14 @@ from lab.wiring import BACKPLANE, INTERNET
 JOB = "linksim"
 
 
-def _control_path(lab: Lab, fabric: str) -> Path:
+def control_path(lab: Lab, fabric: str) -> Path:
     return lab.dir / f"{fabric}.sock"
 
 
 def ask(lab: Lab, fabric: str, config: dict[str, Any] | None = None) -> dict[str, Any]:
     with socket.socket(socket.AF_UNIX) as control:
         try:
-            control.connect(str(_control_path(lab, fabric)))
+            control.connect(str(control_path(lab, fabric)))
         except OSError as error:
             raise LabError(f"the {fabric}'s link simulator does not answer: {error}") from None
         if config:
@@ -104,11 +104,11 @@ def launch(lab: Lab, more: dict[str, list[object]] | None = None,
         # A thread that has to wait for another's core delivers milliseconds late.
         wanted = {INTERNET: max(LINK_CORES - LINK_CORES // 3, 3), BACKPLANE: LINK_CORES // 3}
     for fabric, count in (threads or wanted).items():
-        flags = ["--control", _control_path(lab, fabric), "--threads", count]
+        flags = ["--control", control_path(lab, fabric), "--threads", count]
         flags += ["--by-pair"] if fabric == BACKPLANE else []
         lab.spawn(fabric, JOB, [BIN / "lab-linksim", *flags, *(more or {}).get(fabric, [])])
     for fabric in wanted:
-        lab.wait_for(fabric, JOB, _control_path(lab, fabric).exists)
+        lab.wait_for(fabric, JOB, control_path(lab, fabric).exists)
 
 
 def start(lab: Lab) -> None:

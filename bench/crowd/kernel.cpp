@@ -12,8 +12,6 @@
 namespace refract::crowd {
 namespace {
 
-constexpr Duration kTick = 1ms;
-
 void switch_on(const io::Descriptor& socket, int level, int option) {
   const int on = 1;
   io::checked(setsockopt(socket.get(), level, option, &on, sizeof on), "set a socket's option");
@@ -99,13 +97,11 @@ double Kernel::calendar(Instant time) const {
   return started_calendar_ + (time - sim::Timeline::kStart) / 1.0s;
 }
 
-void Kernel::run(const std::function<bool()>& each_tick) {
+void Kernel::run(Duration tick, const std::function<bool()>& each_tick) {
   std::array<epoll_event, 256> events{};
-  const auto follow_clock = [this] {
-    timeline_.run_until(sim::Timeline::kStart + (io::now() - started_));
-  };
+  const auto follow_clock = [this] { timeline_.run_until(on_timeline(io::now())); };
   while (each_tick()) {
-    const Instant next = io::now() + kTick;
+    const Instant next = io::now() + tick;
     const int count = std::max(0, epoll_wait(epoll_.get(), events.data(), events.size(), 0));
     for (const epoll_event& event : std::span(events).first(count)) {
       follow_clock();

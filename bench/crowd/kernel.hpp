@@ -22,14 +22,20 @@ class Kernel {
 
   Kernel();
 
-  // Calls `each_tick` until it returns false.
-  void run(const std::function<bool()>& each_tick);
+  // Calls `each_tick` until it returns false, each time before the timeline catches up.
+  void run(Duration tick, const std::function<bool()>& each_tick);
   // Keeps the watcher until forget().
   void watch(const io::Descriptor& socket, std::shared_ptr<Watcher> watcher);
   void forget(const io::Descriptor& socket);
 
   sim::Timeline& timeline() { return timeline_; }
   MutableBytes scratch() { return scratch_; }
+  [[nodiscard]] Instant on_timeline(Instant time) const {
+    return sim::Timeline::kStart + (time - started_);
+  }
+  [[nodiscard]] Instant on_clock(Instant time) const {
+    return started_ + (time - sim::Timeline::kStart);
+  }
   [[nodiscard]] Instant at_calendar(double unix_seconds) const;
   [[nodiscard]] double calendar(Instant time) const;
 

@@ -16,6 +16,7 @@
 
 #include "crowd/chat.hpp"
 #include "crowd/user.hpp"
+#include "crowd/wire.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
 #include "web/dice.hpp"
@@ -24,12 +25,15 @@ namespace refract::crowd {
 namespace {
 
 constexpr Duration kReadOrdersEvery = 50ms;
+// Users on a wire have their links to hide a longer tick in.
+constexpr Duration kTick = 1ms, kTickOnWire = 4ms;
 
 struct Settings {
   std::string orders;
   std::string bundle;
   std::vector<std::string> profiles;
   std::vector<std::string> origin;
+  std::tuple<std::string, std::string, int> wire;
   uint64_t seed = 1;
   double patience = 120;
   double seconds = 3600;
@@ -44,8 +48,8 @@ IpAddress address_of(const std::string& text) {
 
 class Crowd {
  public:
-  Crowd(const Settings& settings, Kernel& kernel)
-      : settings_(settings), kernel_(kernel), orders_(settings.orders) {
+  Crowd(const Settings& settings, Kernel& kernel, Wire* wire)
+      : settings_(settings), kernel_(kernel), wire_(wire), orders_(settings.orders) {
     memory_.bundle = config::open_bundle(io::read_file(settings.bundle));
     for (const std::string& path : settings.profiles) {
       memory_.add_profile(as_bytes(io::read_file(path)));
@@ -87,18 +91,20 @@ class Crowd {
     }
     kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
       if (verb == "join") {
-        User& joiner = users_[user].emplace_back(memory_, kernel_, user);
+        Proxy& joiner = *users_[user].emplace_back(
+            wire_ != nullptr ? wire_->join(memory_, user)
+                             : std::make_unique<User>(memory_, kernel_, user));
         joiner.joined = [=, this] { print({verb, number, at}, 0, {}); };
       } else if (verb == "chat") {
         chats_.emplace_back(kernel_.timeline(),
-                            std::bind_front(&User::dial, &users_.at(user).back()),
+                            std::bind_front(&Proxy::dial, users_.at(user).back().get()),
                             web::from_seconds(settings_.patience),
                             [=, this](const char* kind, Instant start, std::string_view error) {
                               print({kind, number, kernel_.calendar(start)}, 0, error);
                             });
       } else {
         load(verb == "direct" ? direct_dial(user)
-                              : std::bind_front(&User::dial, &users_.at(user).back()),
+                              : std::bind_front(&Proxy::dial, users_.at(user).back().get()),
              {verb, number, at});
       }
     });
@@ -143,25 +149,35 @@ class Crowd {
 
   const Settings& settings_;
   Kernel& kernel_;
+  Wire* wire_;
   Memory memory_;
   std::ifstream orders_;
   std::string line_;
   // A client that has been replaced stays, since its flows point to it.
-  std::map<IpAddress, std::list<User>> users_;
+  std::map<IpAddress, std::list<std::unique_ptr<Proxy>>> users_;
   std::list<Visit> visits_;
   std::list<Chat> chats_;
 };
 
 void run(const Settings& settings) {
   Kernel kernel;
+  std::optional<Wire> wire;
+  if (const auto& [control, worker, port] = settings.wire; !control.empty()) {
+    wire.emplace(kernel, control, worker, port);
+  }
   std::optional<Crowd> crowd;
   if (settings.orders.empty()) {
     kernel.serve(kOriginPort);
   } else {
-    crowd.emplace(settings, kernel);
+    crowd.emplace(settings, kernel, wire ? &*wire : nullptr);
   }
   const Instant end = kernel.timeline().now() + web::from_seconds(settings.seconds);
-  kernel.run([&] { return kernel.timeline().now() < end && kernel.wrong_streams == 0; });
+  kernel.run(wire ? kTickOnWire : kTick, [&] {
+    if (wire) {
+      wire->exchange();
+    }
+    return kernel.timeline().now() < end && kernel.wrong_streams == 0;
+  });
   if (kernel.wrong_streams > 0) {
     throw Error("a stream had wrong bytes");
   }
@@ -178,6 +194,9 @@ int main(int argc, char** argv) {
       ->needs(app.add_option("--bundle", settings.bundle))
       ->needs(app.add_option("--origin", settings.origin, "IPv4, then IPv6")->expected(2));
   app.add_option("--profiles", settings.profiles, "What each client has stored");
+  app.add_option(
+      "--wire", settings.wire,
+      "The link simulator's socket, a worker's, and a port: for users with no kernel TCP");
   app.add_option("--seed", settings.seed, "Generates the sites");
   app.add_option("--patience", settings.patience, "Seconds after which a load has failed");
   app.add_option("--seconds", settings.seconds, "After which it ends");

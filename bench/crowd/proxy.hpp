@@ -22,6 +22,7 @@ struct Memory {
 class Proxy : protected client::Host {
  public:
   Proxy(const Memory& memory, sim::Timeline& timeline, crypto::Random random);
+  ~Proxy() override = default;
 
   void dial(const std::string& host, std::shared_ptr<Talk> talk);
 
@@ -31,6 +32,7 @@ class Proxy : protected client::Host {
  protected:
   void settle();
   [[nodiscard]] Instant now() const { return timeline_.now(); }
+  sim::Timeline& timeline() { return timeline_; }
   client::Client& core() { return core_; }
 
  private:

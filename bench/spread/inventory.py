@@ -17,6 +17,8 @@ from lab.plan import Options, Plan
 from lab.wiring import BACKPLANE, INTERNET
 
 UDP_PORTS = {INTERNET: 7201, BACKPLANE: 7202}
+# Every machine must know it, to send each user's frames to the right one.
+CROWD_PROCESSES = 6
 _PART = r"(tap|relay|edge|crowd|origin)(0|[1-9]\d*)"
 
 

@@ -28,7 +28,7 @@ from lab.promises import record, streams
 from lab.routes import Conditions
 from lab.runtime import CORES, ROOT, Lab, in_parallel, lab_name, wait_until
 from bench.spread import clocks, control, routing, usage
-from bench.spread.inventory import UDP_PORTS, Inventory
+from bench.spread.inventory import CROWD_PROCESSES, UDP_PORTS, Inventory
 from bench.spread.tables import Tables
 from lab.wiring import BACKPLANE, INTERNET
 
@@ -106,7 +106,7 @@ def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
     newcomers = list(zip(reversed(users), _arrivals(load, load.newcomers, draw)))
     if not (regulars := users[:len(users) - len(newcomers)]):
         raise LabError(f"a crowd of {len(users)} users is too small for so many newcomers")
-    people = crowds.Crowd(lab, max(1, CORES * 5 // 8))
+    people = crowds.Crowd(lab, CROWD_PROCESSES)
     joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(regulars)))
              for index, user in enumerate(regulars)]
     people.order("join", joins + newcomers)

@@ -5,7 +5,7 @@ from bench.crowds import Table
 from lab import wiring
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Plan
 from lab.routes import Conditions
-from bench.spread.inventory import UDP_PORTS, Inventory
+from bench.spread.inventory import CROWD_PROCESSES, UDP_PORTS, Inventory
 from lab.wiring import BACKPLANE, INTERNET, Wiring, east_port, west_port
 
 
@@ -27,7 +27,7 @@ class Tables:
                 from_origin.reach(plan.origin.name, relay, [TO_ORIGIN])
             tables.append(self._keep(from_origin.config(), INTERNET, hosts))
         for crowd in set(self._inventory.parts(self._address)) & set(self._inventory.crowds):
-            users = crowds.table(plan, conditions, self._inventory.users_of(crowd))
+            users = crowds.table(plan, conditions, self._inventory.users_of(crowd), CROWD_PROCESSES)
             tables.append(self._keep(users, INTERNET, hosts))
         return crowds.joined(*tables), self._backplane
 
@@ -65,7 +65,8 @@ class Tables:
         for crowd in self._inventory.crowds:
             users = self._inventory.users_of(crowd)
             if any(tap.name in taps for tap in plan.route_group(crowds.user(users[0]))):
-                own = self._keep(crowds.table(plan, Conditions(), users), INTERNET, set(taps))
+                own = self._keep(crowds.table(plan, Conditions(), users, CROWD_PROCESSES),
+                                 INTERNET, set(taps))
                 tables.append(self._leading_to(crowd, own))
         for relay in (relay.name for relay in plan.relays if relay.name in plan.hosts):
             table = Wiring(plan)

@@ -21,6 +21,10 @@ class Arrivals {
     waiting_[series].emplace(due, Delivery{.port = port, .frame = to_bytes(frame)});
   }
 
+  [[nodiscard]] Instant on_our_clock(uint64_t series, Duration time) const {
+    return clocks_.at(series).start + time;
+  }
+
   std::optional<Delivery> poll(Instant now) {
     const auto first =
         std::ranges::min_element(waiting_, {}, std::bind_front(&Arrivals::due, this));
@@ -53,7 +57,7 @@ class Arrivals {
   using BySeries = std::map<uint64_t, std::multimap<Duration, Delivery>>;
 
   [[nodiscard]] Instant due(const BySeries::value_type& series) const {
-    return clocks_.at(series.first).start + series.second.begin()->first;
+    return on_our_clock(series.first, series.second.begin()->first);
   }
 
   absl::flat_hash_map<uint64_t, Clock> clocks_;

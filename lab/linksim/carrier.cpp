@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/if_packet.h>
-#include <net/if.h>
 #include <poll.h>
 #include <sched.h>
 
@@ -50,8 +49,11 @@ void print(const LossLog::Loss& loss, const Endpoint& sender) {
 
 }  // namespace
 
-Carrier::Carrier(const Endpoint& listen, const std::string& outside, Duration hold)
-    : hold_(hold), socket_(std::async(std::launch::async, listen_outside, listen, outside).get()) {
+Carrier::Carrier(const Endpoint& listen, const std::string& outside, Duration hold,
+                 const std::string& control)
+    : hold_(hold),
+      socket_(std::async(std::launch::async, listen_outside, listen, outside).get()),
+      programs_({}, std::bind_front(program_path, control)) {
   // One thread keeps frames in order. It ends with the program, as the carrier does.
   std::thread(&Carrier::receive, this).detach();
 }
@@ -118,11 +120,15 @@ bool Carrier::take_datagram() {
     const Duration due(in.u64());
     const ByteView frame = in.prefixed(2);
     int& port = local_ports_[name];
-    port = port != 0 ? port : static_cast<int>(if_nametoindex(name.c_str()));
-    if (port != 0) {
+    port = port != 0 ? port : local_port(name);
+    if (port >= kFirstProgramPort) {
+      programs_.add(port, frame, arrivals_.on_our_clock(stamp.series, due));
+      ++received_;
+    } else if (port != 0) {
       arrivals_.add(stamp.series, due, port, frame);
     }
   }
+  programs_.flush();
   return true;
 }
 

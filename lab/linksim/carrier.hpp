@@ -13,6 +13,7 @@
 
 #include "io/station/descriptor.hpp"
 #include "linksim/arrivals.hpp"
+#include "linksim/programs.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -28,7 +29,8 @@ class Carrier {
   };
 
   // Listens in the network namespace at `outside`. Frames wait up to `hold` to share a datagram.
-  Carrier(const Endpoint& listen, const std::string& outside, Duration hold);
+  Carrier(const Endpoint& listen, const std::string& outside, Duration hold,
+          const std::string& control);
 
   // A negative number, to stand where a local port's index would.
   int add_port(const std::string& name);
@@ -72,6 +74,7 @@ class Carrier {
   // The receiving thread's.
   Bytes datagram_ = Bytes(1 << 16);
   std::map<std::string, int> local_ports_;
+  BatchSocket programs_;
   LossLog losses_;
   Arrivals arrivals_;
   std::atomic<uint64_t> sent_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "linksim/programs.hpp"
+
 namespace refract::linksim {
 namespace {
 
@@ -83,9 +85,17 @@ const Fabric::Route* Fabric::find_route(int port, ByteView frame) const {
   return nullptr;
 }
 
+void Fabric::count_if_programs(int port, ByteView frame) {
+  if (port >= kFirstProgramPort) {
+    ++counters_.program_frames;
+    counters_.program_bytes += frame.size();
+  }
+}
+
 void Fabric::handle_frame(int port, ByteView frame, Instant sent) {
   ++counters_.frames;
   counters_.bytes += frame.size();
+  count_if_programs(port, frame);
   const Route* route = find_route(port, frame);
   if (route == nullptr) {
     ++counters_.unrouted;
@@ -103,8 +113,9 @@ void Fabric::handle_frame(int port, ByteView frame, Instant sent) {
     }
     due = *arrival;
   }
+  count_if_programs(route->to, frame);
   latest_ = std::max(latest_, sent);
-  const Instant leaves = route->to < 0 ? latest_ : due;
+  const Instant leaves = route->to < 0 || route->to >= kFirstProgramPort ? latest_ : due;
   in_flight_.push_back({leaves, counters_.frames, route->to, to_bytes(frame), due - leaves});
   std::ranges::push_heap(in_flight_, later);
 }

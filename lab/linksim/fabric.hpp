@@ -16,7 +16,7 @@ struct Delivery {
   uint64_t order = 0;  // breaks ties, so that frames of one link stay in order
   int port = 0;
   Bytes frame;
-  Duration rest{};  // of its way, which it spends on another machine
+  Duration rest{};  // of its way, which it spends on another machine or in a program
 };
 
 struct FabricCounters {
@@ -26,10 +26,13 @@ struct FabricCounters {
   uint64_t lost = 0;        // as the links' loss rates ask
   uint64_t overflowed = 0;  // at the links' rate limits
   uint64_t shed = 0;        // because the simulator itself was full
+  // Those that programs sent, and those that reached them.
+  uint64_t program_frames = 0;
+  uint64_t program_bytes = 0;
 };
 
 // Routes Ethernet frames by their IP addresses, unchanged, and holds them while they are in flight.
-// One for another machine, whose ports are negative, is due at once.
+// One for another machine, whose ports are negative, or for a program, is due at once.
 class Fabric {
  public:
   // Fabrics with different `share`s draw different jitter and loss.
@@ -53,6 +56,7 @@ class Fabric {
   };
 
   [[nodiscard]] const Route* find_route(int port, ByteView frame) const;
+  void count_if_programs(int port, ByteView frame);
 
   unsigned share_;
   std::map<std::string, Link> links_;

@@ -1,10 +1,8 @@
 // Carries frames between the veth ports of the namespace that it runs in. Each connection to the
 // control socket sends a configuration, or nothing, and gets the counters back.
 
-#include <net/if.h>
 #include <sched.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -23,7 +21,7 @@ void configure(std::list<Worker>& workers, Carrier* carrier, const std::string& 
     int& index = ports[name];
     if (index == 0) {
       const bool remote = carrier != nullptr && name.find('@') != std::string::npos;
-      index = remote ? carrier->add_port(name) : static_cast<int>(if_nametoindex(name.c_str()));
+      index = remote ? carrier->add_port(name) : local_port(name);
     }
     if (index == 0) {
       throw Error("there is no port '{}'", name);
@@ -42,6 +40,8 @@ nlohmann::json report(std::list<Worker>& workers, const Carrier* carrier) {
     const WorkerCounters counters = worker.counters();
     sums["frames"] += counters.fabric.frames;
     sums["bytes"] += counters.fabric.bytes;
+    sums["program_frames"] += counters.fabric.program_frames;
+    sums["program_bytes"] += counters.fabric.program_bytes;
     sums["unrouted"] += counters.fabric.unrouted;
     sums["lost"] += counters.fabric.lost;
     sums["overflowed"] += counters.fabric.overflowed;
@@ -80,13 +80,10 @@ void answer(int connection, std::list<Worker>& workers, Carrier* carrier) {
 }
 
 int listen_at(const std::string& path) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (path.size() >= sizeof address.sun_path) {
-    throw Error("the path '{}' is too long for a socket", path);
-  }
-  std::ranges::copy(path, address.sun_path);
+  const sockaddr_un address = unix_address(path);
   const int fd = checked(socket(AF_UNIX, SOCK_STREAM, 0), "open the control socket");
-  checked(bind(fd, reinterpret_cast<sockaddr*>(&address), sizeof address), "bind to the path");
+  checked(bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address),
+          "bind to the path");
   checked(listen(fd, 16), "listen on the control socket");
   return fd;
 }
@@ -107,11 +104,11 @@ struct Carrying {
   std::unique_ptr<Carrier> carrier;
   if (!carrying.listen.empty()) {
     carrier = std::make_unique<Carrier>(Endpoint::parse(carrying.listen).value(), carrying.outside,
-                                        carrying.hold_us * 1us);
+                                        carrying.hold_us * 1us, control);
   }
   std::list<Worker> workers;
   for (; share.index < share.count; ++share.index) {
-    workers.emplace_back(share, carrier.get(), tick);
+    workers.emplace_back(share, carrier.get(), tick, control);
   }
   const int listener = listen_at(control);
   for (;;) {

@@ -8,17 +8,21 @@ namespace {
 constexpr Duration kLongestSleep = 200ms;
 // Short enough that the ring cannot fill meanwhile.
 constexpr Duration kLongestDeafSleep = 500us;
+// Well within the shortest link to a program, which takes 15 ms.
+constexpr Duration kBatchEvery = 3ms;
 constexpr int kDeliveryBatch = 32;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Worker::Worker(const Share& share, Carrier* carrier, Duration tick)
+Worker::Worker(const Share& share, Carrier* carrier, Duration tick, const std::string& control)
     : tick_(tick),
       socket_(share),
       fabric_(share.index),
       outbox_(carrier != nullptr ? std::make_optional<Carrier::Outbox>(*carrier) : std::nullopt),
+      programs_(tick > 0ns ? fmt::format("{}.worker{}", control, share.index) : "",
+                std::bind_front(program_path, control)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::unique_lock<std::mutex> Worker::take_turn() {
@@ -34,7 +38,7 @@ void Worker::configure(const Config& config) {
 WorkerCounters Worker::counters() {
   const auto turn = take_turn();
   counters_.fabric = fabric_.counters();
-  counters_.missed = socket_.dropped();
+  counters_.missed = socket_.dropped() + programs_.refused();
   return counters_;
 }
 
@@ -45,13 +49,25 @@ void Worker::deliver_due_frames() {
     if (!delivery) {
       return;
     }
-    const size_t bucket = std::bit_width(static_cast<uint64_t>((time - delivery->due) / 1us));
+    const Duration late = std::max(time - delivery->due - delivery->rest, 0ns);
+    const size_t bucket = std::bit_width(static_cast<uint64_t>(late / 1us));
     ++counters_.lateness[std::min(bucket, counters_.lateness.size() - 1)];
-    counters_.overdue += time - delivery->due > kAllowedLateness ? 1 : 0;
+    counters_.overdue += late > kAllowedLateness ? 1 : 0;
     if (delivery->port < 0) {
       outbox_->add(delivery->port, delivery->frame, delivery->due + delivery->rest, time);
+    } else if (delivery->port >= kFirstProgramPort) {
+      programs_.add(delivery->port, delivery->frame, delivery->due + delivery->rest);
     } else if (!socket_.send(delivery->port, delivery->frame)) {
       ++counters_.refused;
+    }
+  }
+}
+
+void Worker::serve_programs(const BatchSocket::Receiver& receiver) {
+  if (tick_ > 0ns && now() >= next_batches_) {
+    next_batches_ = now() + kBatchEvery;
+    programs_.flush();
+    while (programs_.receive(receiver)) {
     }
   }
 }
@@ -62,6 +78,7 @@ void Worker::run(const std::stop_token& stop) {
     auto turn = take_turn();
     deliver_due_frames();
     const bool more = socket_.receive(receiver);
+    serve_programs(receiver);
     Instant next = fabric_.next_timer();
     if (outbox_) {
       outbox_->handle_timer(now());

@@ -6,6 +6,7 @@
 #include "linksim/carrier.hpp"
 #include "linksim/fabric.hpp"
 #include "linksim/packet_socket.hpp"
+#include "linksim/programs.hpp"
 
 namespace refract::linksim {
 
@@ -26,8 +27,9 @@ struct WorkerCounters {
 // A thread that carries its share of the frames. Workers share nothing.
 class Worker {
  public:
-  // With a tick, it sleeps that long whenever it has caught up.
-  Worker(const Share& share, Carrier* carrier, Duration tick);
+  // With a tick, it sleeps that long whenever it has caught up. Only then does it serve programs,
+  // which send to CONTROL.workerINDEX.
+  Worker(const Share& share, Carrier* carrier, Duration tick, const std::string& control);
 
   // Both may be called from any thread.
   void configure(const Config& config);
@@ -36,6 +38,7 @@ class Worker {
  private:
   void run(const std::stop_token& stop);
   void deliver_due_frames();
+  void serve_programs(const BatchSocket::Receiver& receiver);
   std::unique_lock<std::mutex> take_turn();
 
   Duration tick_;
@@ -44,6 +47,8 @@ class Worker {
   PacketSocket socket_;
   Fabric fabric_;
   std::optional<Carrier::Outbox> outbox_;
+  BatchSocket programs_;
+  Instant next_batches_{};
   WorkerCounters counters_;
   std::jthread thread_;
 };
