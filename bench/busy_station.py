@@ -15,7 +15,7 @@ from bench import crowds
 from bench.affinity import confined_to
 from bench.crowds import Crowd
 from bench.relay_cores import pin
-from lab import faults, fleet, lifecycle, links, network, profiles, station, throttle, wiring
+from lab import faults, fleet, lifecycle, profiles, station, throttle
 from lab.plan import Options
 from lab.routes import Conditions
 from lab.runtime import CORES, Lab, in_parallel, lab_name
@@ -86,15 +86,9 @@ def running(args: Namespace, users: int) -> Iterator[Bed]:
     own = cores[-args.relays:] if args.speed else []
     with lifecycle.cleaned_up(name), confined_to(set(cores) - set(own)), ExitStack() as slow:
         lab = lifecycle.make_folder(name, options)
-        network.create(lab)
-        crowds.plug_in(lab)
-        links.launch(lab, crowds.LINK_FLAGS,
-                     dict.fromkeys(crowds.LINK_FLAGS, math.ceil(CORES / 4)))
         conditions = Conditions(backplane_mbit_s=args.backplane, backplane_priority=args.priority)
-        links.load(lab, conditions, (
-            crowds.joined(wiring.internet(lab.plan, conditions),
-                          crowds.table(lab.plan, conditions, range(users))),
-            wiring.backplane(lab.plan, conditions)))
+        crowds.start_network(lab, math.ceil(CORES / 4), conditions)
+        crowds.wire_up(lab, conditions, range(users))
         lifecycle.start_sites(lab)
         crowds.serve(lab, math.ceil(CORES / 8))
         fleet.create(lab, learned)

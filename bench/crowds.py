@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any, Iterable
 
 from bench.relay_cores import shell
-from lab import fleet, links, network
+from lab import fleet, links, network, wiring
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Host, Link, Plan, client_host
 from lab.routes import Conditions, route
 from lab.runtime import BIN, CORES, Lab, run
@@ -31,7 +31,8 @@ PATIENCE_SECONDS = 60
 _FIRST, _PREFIXES = 3072, 1024
 _ETHERNET_HEADER = 14
 # A wake-up for each frame would cost more than all else that the links do.
-LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 300], BACKPLANE: ["--tick-us", 100]}
+LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 1000, "--spread-relays"],
+                                       BACKPLANE: ["--tick-us", 200]}
 Table = dict[str, Any]
 # Processes, of users with the simulator's TCP.
 PROCESSES = max(2, CORES // 2)
@@ -111,13 +112,36 @@ def plug_in(lab: Lab) -> None:
     host = lab.plan.abroad
     run(["ip", "link", "add", "name", PORT, "netns", lab.namespace(INTERNET), "up", "type", "veth",
          "peer", "name", CABLE, "address", network.INTERNET_MAC, "netns", lab.namespace(host)])
-    for end in (host, INTERNET):
+    for end in (host.name, INTERNET):
         shell(lab, end, "sysctl net.unix.max_dgram_qlen=65536")
     shell(lab, host, f"ip link set {CABLE} addrgenmode none", f"ip link set {CABLE} arp off up",
           f"ethtool -K {CABLE} tx off", "sysctl net.ipv6.ip_nonlocal_bind=1",
           "ip route add local 198.18.0.0/16 dev lo", "ip route add local 2001:db8:1::/48 dev lo",
           *(f"ip route add {address} dev {CABLE} congctl cubic"
             for decoy in lab.plan.decoys for address in decoy.addresses))
+
+
+def wire_up(lab: Lab, conditions: Conditions, users: Iterable[int]) -> None:
+    """Gives these users their links, in place of any others."""
+    links.ask(lab, INTERNET,
+              joined(wiring.internet(lab.plan, conditions), table(lab.plan, conditions, users)))
+
+
+def start_network(lab: Lab, threads: int, conditions: Conditions) -> None:
+    """On one machine. The backplane is a switch with no delay, unless it has a rate to keep."""
+    network.create(lab)
+    plug_in(lab)
+    counts, tables = {INTERNET: threads}, [wiring.internet(lab.plan, conditions)]
+    if conditions.backplane_mbit_s:
+        counts[BACKPLANE] = threads
+        tables.append(wiring.backplane(lab.plan, conditions))
+    else:
+        shell(lab, BACKPLANE, f"ip link add switch mtu {network.BACKPLANE_MTU} up type bridge",
+              "sysctl -e net.bridge.bridge-nf-call-iptables=0",
+              *(f"ip link set {host.name} master switch"
+                for host in (*lab.plan.nodes, lab.plan.operator)))
+    links.launch(lab, LINK_FLAGS, counts)
+    links.load(lab, conditions, tables)
 
 
 def serve(lab: Lab, processes: int) -> None:

@@ -19,9 +19,9 @@ from bench.relay_cores import (Cores, cpu_seconds, pin, set_relay_apart, set_tap
 from bench.relay_profile import Profile
 from bench.tap_queues import TapCores
 from bench.users import quantile
-from lab import fleet, lifecycle, links, network, profiles, station, wiring
+from lab import fleet, lifecycle, links, profiles, station
 from lab.errors import LabError
-from lab.plan import Options
+from lab.plan import Host, Options
 from lab.routes import Conditions
 from lab.runtime import Lab, in_parallel, lab_name
 from lab.wiring import BACKPLANE, INTERNET
@@ -41,7 +41,6 @@ _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
 _RIG = ("the crowd", "the links", "the origin")
 _LATE = 'link_lateness_seconds_bucket{le="'
-_LINK_FLAGS = crowds.LINK_FLAGS | {INTERNET: [*crowds.LINK_FLAGS[INTERNET], "--spread-relays"]}
 
 
 @dataclass(frozen=True)
@@ -140,22 +139,20 @@ class PagesRig:
         return Counter(totals)
 
     def _missed(self) -> Counter[str]:
-        """By the link simulators, and by the far ends of the taps' wires."""
-        missed: Counter[str] = Counter()
-        for fabric in (INTERNET, BACKPLANE):
-            counters = links.counters(self.lab, fabric)
-            missed[fabric] = counters["missed"] + counters["refused"]
-        for tap in self.lab.plan.taps:
-            rows = self.lab.output(tap, ["cat", "/proc/net/dev"]).splitlines()[2:]
-            missed["far ends"] += sum(int(row.split()[_SEND_DROPS]) for row in rows)
-        return missed
+        """By the link simulator, by the backplane's switch, and by the far ends of the taps' wires."""
+        def dropped(host: Host | str) -> int:
+            rows = self.lab.output(host, ["cat", "/proc/net/dev"]).splitlines()[2:]
+            return sum(int(row.split()[_SEND_DROPS]) for row in rows)
+
+        counters = links.counters(self.lab, INTERNET)
+        return Counter({INTERNET: counters["missed"] + counters["refused"],
+                        BACKPLANE: dropped(BACKPLANE),
+                        "far ends": sum(map(dropped, self.lab.plan.taps))})
 
     def _wire_up(self, users: int) -> None:
         if users > self._wired:
-            self._wired, plan = users, self.lab.plan
-            theirs = crowds.table(plan, Conditions(), range(users))
-            links.ask(self.lab, INTERNET,
-                      crowds.joined(wiring.internet(plan, Conditions()), theirs))
+            self._wired = users
+            crowds.wire_up(self.lab, Conditions(), range(users))
 
     def _wait_for_rest(self, rate: float) -> None:
         """Until the visits that are still played out are a small part of a load at that rate."""
@@ -317,11 +314,7 @@ def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]
     with lifecycle.cleaned_up(name), confined_to(cores.others):
         lab = lifecycle.make_folder(name, options)
         share = min(math.ceil(len(cores.others) / 2), 8)
-        network.create(lab)
-        crowds.plug_in(lab)
-        links.launch(lab, _LINK_FLAGS, {INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
-        links.load(lab, Conditions(), (wiring.internet(lab.plan, Conditions()),
-                                       wiring.backplane(lab.plan, Conditions())))
+        crowds.start_network(lab, share, Conditions())
         with confined_to(layout.decoys):
             lifecycle.start_sites(lab)
         crowds.serve(lab, math.ceil(share / 4))

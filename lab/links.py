@@ -103,7 +103,8 @@ def launch(lab: Lab, more: dict[str, list[object]] | None = None,
     if plan.options.apart and LINK_CORES:
         # A thread that has to wait for another's core delivers milliseconds late.
         wanted = {INTERNET: max(LINK_CORES - LINK_CORES // 3, 3), BACKPLANE: LINK_CORES // 3}
-    for fabric, count in (threads or wanted).items():
+    wanted = threads or wanted
+    for fabric, count in wanted.items():
         flags = ["--control", control_path(lab, fabric), "--threads", count]
         flags += ["--by-pair"] if fabric == BACKPLANE else []
         lab.spawn(fabric, JOB, [BIN / "lab-linksim", *flags, *(more or {}).get(fabric, [])])

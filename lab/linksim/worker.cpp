@@ -42,25 +42,26 @@ WorkerCounters Worker::counters() {
   return counters_;
 }
 
-void Worker::deliver_due_frames() {
-  for (int count = 0; count < kDeliveryBatch; ++count) {
-    const Instant time = now();
-    const std::optional<Delivery> delivery = fabric_.poll_delivery(time);
-    if (!delivery) {
-      return;
-    }
-    const Duration late = std::max(time - delivery->due - delivery->rest, 0ns);
+bool Worker::deliver_due_frames() {
+  const Instant time = now();
+  int count = 0;
+  // With a tick, a frame leaves at the one that is nearest to its time.
+  for (std::optional<Delivery> delivery;
+       count < kDeliveryBatch && (delivery = fabric_.poll_delivery(time + tick_ / 2)); ++count) {
+    const Instant due = delivery->due + delivery->rest;
+    const Duration late = std::max(now() - due, 0ns);
     const size_t bucket = std::bit_width(static_cast<uint64_t>(late / 1us));
     ++counters_.lateness[std::min(bucket, counters_.lateness.size() - 1)];
     counters_.overdue += late > kAllowedLateness ? 1 : 0;
     if (delivery->port < 0) {
-      outbox_->add(delivery->port, delivery->frame, delivery->due + delivery->rest, time);
+      outbox_->add(delivery->port, delivery->frame, due, time);
     } else if (delivery->port >= kFirstProgramPort) {
-      programs_.add(delivery->port, delivery->frame, delivery->due + delivery->rest);
+      programs_.add(delivery->port, delivery->frame, due);
     } else if (!socket_.send(delivery->port, delivery->frame)) {
       ++counters_.refused;
     }
   }
+  return count == kDeliveryBatch;
 }
 
 void Worker::serve_programs(const BatchSocket::Receiver& receiver) {
@@ -76,8 +77,8 @@ void Worker::run(const std::stop_token& stop) {
   const PacketSocket::Receiver receiver = std::bind_front(&Fabric::handle_frame, &fabric_);
   while (!stop.stop_requested()) {
     auto turn = take_turn();
-    deliver_due_frames();
-    const bool more = socket_.receive(receiver);
+    const bool more_are_due = deliver_due_frames();
+    const bool more = socket_.receive(receiver) || more_are_due;
     serve_programs(receiver);
     Instant next = fabric_.next_timer();
     if (outbox_) {

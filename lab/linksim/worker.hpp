@@ -37,7 +37,8 @@ class Worker {
 
  private:
   void run(const std::stop_token& stop);
-  void deliver_due_frames();
+  // True if more may be due.
+  bool deliver_due_frames();
   void serve_programs(const BatchSocket::Receiver& receiver);
   std::unique_lock<std::mutex> take_turn();
 
