@@ -139,7 +139,7 @@ class PagesRig:
         return Counter(totals)
 
     def _missed(self) -> Counter[str]:
-        """By the link simulator, by the backplane's switch, and by the far ends of the taps' wires."""
+        """By the link simulator, the backplane's switch, and the far ends of the taps' wires."""
         def dropped(host: Host | str) -> int:
             rows = self.lab.output(host, ["cat", "/proc/net/dev"]).splitlines()[2:]
             return sum(int(row.split()[_SEND_DROPS]) for row in rows)

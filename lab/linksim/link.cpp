@@ -4,7 +4,7 @@
 
 namespace refract::linksim {
 
-double Link::uniform() { return std::uniform_real_distribution<double>()(random_); }
+double Link::uniform() { return static_cast<double>(random_()) * 0x1p-64; }
 
 std::optional<Instant> Link::carry(Instant sent, size_t bytes, bool is_urgent) {
   const bool skips = is_urgent && spec_.has_priority && spec_.bits_per_second > 0;

@@ -136,7 +136,8 @@ int main(int argc, char** argv) {
   bool spreads_relays = false;
   app.add_flag("--spread-relays", spreads_relays, "Share a relay's TCP among threads by its ports");
   // Saves a wake for each frame; that gain was not measured alone. Off, since frames are then up to
-  // half a tick early or late. Set it in a rig that loads a relay fully. See journal/decisions/load-rig.md.
+  // half a tick early or late. Set it in a rig that loads a relay fully. See
+  // journal/decisions/load-rig.md.
   unsigned tick_us = 0;
   app.add_option("--tick-us", tick_us,
                  "Work in batches this far apart: far cheaper, but less exact");
