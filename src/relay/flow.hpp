@@ -148,7 +148,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   void take_acks(Instant now);
   void replay_held(Instant now);
 
-  // The changes of state.
+  // The changes of state, in flow_states.cpp.
   void decide(Instant now);
   void follow_again();
   void win(backplane::ClaimReply reply, Instant at, Instant now);
