@@ -66,6 +66,28 @@ TEST(OwnLine, ADownloadLeavesPortsForOtherProgramsAndNeverFallsSilent) {
   EXPECT_THAT(download.world.statuses, testing::ElementsAre(Status::kConnected));
 }
 
+TEST(OwnLine, ADownloadHasAllTheLinkUntilPortsRunOut) {
+  Download download({site({.host = "files.example", .download = 400'000})});
+  download.run(50s);
+  EXPECT_GT(download.received, 0.75 * 50 * 20e6 / 8);
+}
+
+TEST(OwnLine, ADownloadCountsThePortsThatPagesHaveTaken) {
+  Download download({light()});
+  World& world = download.world;
+  world.dial_times.clear();
+  while (world.dial_times.size() < 200) {
+    const size_t whole = download.received + 1'500'000;
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    ASSERT_TRUE(world.run(1min, [&] { return download.received >= whole; }));
+    world.client().close(id, Ending::kReset, world.now());
+    world.run(2s);
+  }
+  world.client().open({"blocked.example", 443}, world.now());
+  world.run(150s);
+  EXPECT_LT(download.most_ports(), 512);
+}
+
 TEST(OwnLine, QuickBrowsingLeavesPortsToo) {
   Download pages({light()});
   pages.world.dial_times.clear();

@@ -204,10 +204,35 @@ float evenness(const Decoy& decoy, const Prices& prices) {
   return room / price_for_call(decoy, prices);
 }
 
+// The most room downward for a port and its bytes. That room is filled only as long as credit goes
+// up, so a decoy with no room for it counts only while other flows have some.
+std::optional<Pick> roomiest(const Forecast& supply, const Decoys& decoys, const Prices& prices) {
+  return best_decoy(decoys, [&](const Decoy& decoy) {
+    const float upward =
+        decoy.deck().mean([](const Card& card) { return coming_second(card.forecast.up); });
+    if (coming_second(supply.up) + upward < kLineBytes) {
+      return 0.0F;
+    }
+    // The cards that are shown may be small by chance, and would stay so if none were played.
+    const Deck& deck = decoy.deck();
+    const float shown = deck.mean([](const Card& card) { return card.timeline.wire_bytes(); });
+    const float room = typically(decoy, [](const Card& card) { return total(card.forecast.down); });
+    return room * deck.mean_wire_bytes() / shown / (prices.of(decoy) + prices.port);
+  });
+}
+
 std::optional<Pick> meet(const goal::Carry& carry, const Decoys& decoys, Prices prices) {
   const auto& [demand, supply] = carry;
   prices.thrift = std::min(prices.thrift * demand.patience, demand.most_thrift);
-  auto pick = choose_by_forecast(demand, supply, decoys, prices);
+  // A download goes where a port brings most. Only a flow to any other decoy pays for its port.
+  auto pick = prices.port > 0 ? roomiest(supply, decoys, prices) : std::nullopt;
+  if (pick) {
+    pick = choose_by_forecast(demand, supply, {pick->decoy}, prices);
+  }
+  prices.flow_bytes += prices.port;
+  if (!pick) {
+    pick = choose_by_forecast(demand, supply, decoys, prices);
+  }
   if (!pick) {
     pick = relieve(&Forecast::up, demand.up, &Forecast::down, demand.link_down, supply, decoys,
                    prices);

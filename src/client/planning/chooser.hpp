@@ -16,6 +16,8 @@ struct Prices {
   float flow_bytes = 36e3;
   // The seconds for which a byte of cover upward holds up all else. 0 unless the uplink is slow.
   float upward = 0;
+  // What a port of the user's NAT is worth to a download, in bytes.
+  float port = 0;
 
   // That is for one of up to 16 s, the mean life that a station has room for. A longer one costs so
   // many bytes more, since the client's own flows are limited too.

@@ -105,6 +105,11 @@ constexpr float kUploadPatience = 2;
 constexpr float kBulkWire = 2;
 constexpr float kDownloadExcess = 1.5F;
 constexpr Guess kMoreDown{0.8F, 2.6F, 8.7F};
+// A long download is likely to go on for seconds more, so a large visit's later room will be of
+// use. In case it does not, that guess is kept to a share of what it has brought.
+constexpr Guess kLaterDown{3.5F, 11, 30};
+constexpr float kLongDownload = 20e6;
+constexpr float kLaterShare = 0.08F;
 constexpr Guess kMoreUp{1, 0.74F, 6.5F};
 constexpr float kDownloadExchanges = 0.4F;
 constexpr float kUploadExchanges = 0.12F;
@@ -412,6 +417,8 @@ void DemandModel::expect_bulk(Demand& demand, Instant now) const {
     demand.is_download = burst_.down > 4 * burst_.up;
     demand.link_down *= kDownloadExcess;
     spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
+    const float earned = kLaterShare * std::max(burst_.down - kLongDownload, 0.0F);
+    spread(guessed.down, kLaterDown, std::min(wave_.at(now), earned), 0, kUsualRoundTrip);
   }
   demand.expected = outcomes_of(guessed);
   const float fading = std::exp(-ratio(now - last_active_, kWaveLife));

@@ -5,10 +5,8 @@
 namespace refract::client {
 namespace {
 
-// With the budget of ports used up, a download's flow costs as much as this many bytes more. That
-// is no less later, so a byte that is left to a later visit may then cost so many.
+// With the budget of ports used up, a download's flow costs as much as this many bytes more.
 constexpr float kLastPort = 3e6;
-constexpr float kMostWireWithoutPorts = 400;
 
 // One such visit would hold up a whole page, whatever it was chosen for.
 void pass_over_clogging(Need& need, float seconds_per_byte) {
@@ -46,9 +44,7 @@ std::optional<Pick> Dispatcher::choose(Need need, Instant now) const {
     if (!ports_.allows(now)) {
       return std::nullopt;
     }
-    const float used = ports_.used(now);
-    asked.flow_bytes += used * kLastPort;
-    std::get<goal::Carry>(need.goal).demand.most_wire_per_useful = used * kMostWireWithoutPorts;
+    asked.port = ports_.used(now) * kLastPort;
   }
   auto pick = client::choose(need.goal, need.decoys, asked);
   if (!pick) {
@@ -70,9 +66,9 @@ std::optional<float> Dispatcher::start(const Pick& pick, const std::shared_ptr<S
   }
   invariant(decoy.deck().may_play(decoy.deck().strata()[pick.stratum]),
             "a decoy's visits keep their distribution");
-  if (pick.payment == Payment::kPorts) {
-    ports_.spend(now);
-  } else if (pick.payment != Payment::kFree && pick.payment != Payment::kSearch) {
+  ports_.spend(now);
+  if (pick.payment != Payment::kFree && pick.payment != Payment::kSearch &&
+      pick.payment != Payment::kPorts) {
     idle_budget_.spend(pick.bytes(), now);
   }
   Card card = opening.plays_starter ? decoy.starter_card() : decoy.play(pick.stratum);

@@ -31,6 +31,7 @@ class Dispatcher {
   [[nodiscard]] const Scheduler& settings() const { return settings_; }
   [[nodiscard]] Prices prices() const { return {.thrift = settings_.thrift}; }
   [[nodiscard]] const IdleBudget& idle_budget() const { return idle_budget_; }
+  [[nodiscard]] const PortBudget& ports() const { return ports_; }
   // Those that Payment::kIdle leaves.
   [[nodiscard]] Decoys affordable(Decoys decoys, Instant now) const;
   [[nodiscard]] Duration spacing(Instant now) const;

@@ -80,8 +80,8 @@ enum class Payment : uint8_t {
   // The budget of a client that has met no station. The best visit waits until it can be afforded,
   // and is paid for only if it stays plain.
   kSearch,
-  // The downloads' budget of ports, for a goal::Carry. The more of it is used, the dearer is a
-  // flow.
+  // The budget of ports, for a download's goal::Carry. The more of it is used, the more a visit's
+  // size counts.
   kPorts,
 };
 

@@ -180,6 +180,7 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
                               session_->calls.can_wait(now) && session_->calls.needs_room(now);
   saves_data_ =
       affordable < turn.decoys.size() && (session_->tunnel->unsent() > 0 || datagrams_wait);
+  waits_for_port_ = false;
   for (const auto purpose :
        {&TunnelPlanner::carry_datagrams, &TunnelPlanner::carry_streams, &TunnelPlanner::listen}) {
     if (auto pick = (this->*purpose)(turn)) {
@@ -316,6 +317,7 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
     }
   }
   if (carry.demand.is_download && !turn.can_wait) {
+    waits_for_port_ = !dispatcher_.ports().allows(now);
     return dispatcher_.choose({carry, turn.decoys, Payment::kPorts}, now);
   }
   // One upload waits for another, unless every visit waits for the link anyway.
@@ -355,6 +357,10 @@ std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
     return std::nullopt;
   }
   const Duration silence = now - session.last_heard();
+  // A download's next flow is then due in time, and listening would take the ports that it spares.
+  if (waits_for_port_ && silence < kLongestSilence) {
+    return std::nullopt;
+  }
   const bool is_idle = can_wait || !wants.room || session.seat.is_small();
   // A rate-limited client keeps listening, to learn when the limit lifts.
   const bool dozes = !wants.room && are_all_held(session) && !session.seat.is_small();

@@ -119,6 +119,8 @@ class TunnelPlanner {
   // The last listening flow went to a decoy whose visits are not light.
   bool listens_dearly_ = false;
   bool saves_data_ = false;
+  // In this turn a download has been refused a port.
+  bool waits_for_port_ = false;
   unsigned farewells_ = 0;
   Instant next_reminder_{};
 };
