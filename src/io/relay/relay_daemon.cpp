@@ -312,21 +312,16 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
     shard->start();
   }
   const Monitor monitor(
-      settings->self().metrics,
+      settings->self().metrics, daemon,
       [&](Metrics& metrics) {
         const relay::Stats stats = total(shards);
         report(stats, metrics);
         report_taps(published.load()->fleet(), stats, metrics);
         report(published.load()->catalogue(), metrics);
-        daemon.collect(metrics);
       },
-      [&]() -> std::optional<std::string> {
-        for (const auto& cause : {nat.cause(), daemon.trouble(), trouble(shards)}) {
-          if (cause) {
-            return cause;
-          }
-        }
-        return std::nullopt;
+      [&] {
+        const std::optional<std::string> of_nat = nat.cause();
+        return of_nat ? of_nat : trouble(shards);
       });
   spdlog::info("{} runs {} shard(s) from port {} of {}", name, shards.size(), settings->self().port,
                settings->self().address.to_string());

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "io/station/daemon.hpp"
 #include "io/station/http_server.hpp"
 
 namespace refract::io {
@@ -57,6 +58,18 @@ Monitor::Monitor(const Endpoint& listen, Collect collect, Trouble trouble) {
   server_ = std::make_unique<HttpServer>(
       listen, HttpServer::Routes{{"/metrics", {scrape}}, {"/health", {health}}});
 }
+
+Monitor::Monitor(const Endpoint& listen, const Daemon& daemon, Collect collect, Trouble trouble)
+    : Monitor(
+          listen,
+          [&daemon, collect = std::move(collect)](Metrics& metrics) {
+            daemon.collect(metrics);
+            collect(metrics);
+          },
+          [&daemon, trouble = std::move(trouble)] {
+            const std::optional<std::string> of_files = daemon.trouble();
+            return of_files ? of_files : trouble();
+          }) {}
 
 Monitor::~Monitor() = default;
 

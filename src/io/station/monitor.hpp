@@ -13,6 +13,7 @@
 
 namespace refract::io {
 
+class Daemon;
 class HttpServer;
 
 // One scrape. Calls with one name and different labels make one family.
@@ -45,6 +46,8 @@ class Monitor {
   using Trouble = std::function<std::optional<std::string>()>;
 
   Monitor(const Endpoint& listen, Collect collect, Trouble trouble);
+  // A node's: it tells of the daemon's files too, and their trouble comes first.
+  Monitor(const Endpoint& listen, const Daemon& daemon, Collect collect, Trouble trouble);
   ~Monitor();
 
  private:

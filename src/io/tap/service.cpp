@@ -77,15 +77,8 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       .set_pass_link_state(self_.pass_link_state);
   housekeeping_->set_taps(fleet_.taps);
   monitor_.emplace(
-      self_.metrics,
-      [this, &daemon](Metrics& metrics) {
-        daemon.collect(metrics);
-        collect(metrics);
-      },
-      [this, &daemon] {
-        const std::optional<std::string> of_files = daemon.trouble();
-        return of_files ? of_files : trouble();
-      });
+      self_.metrics, daemon, [this](Metrics& metrics) { collect(metrics); },
+      [this] { return trouble(); });
 }
 
 Maps TapService::open_maps(const Path& pin_folder) {

@@ -52,15 +52,8 @@ WardenService::WardenService(FleetFiles files, std::string_view name, Path hook,
       hook_(std::move(hook)),
       warden_(files_.fleet(), name, files_.keys_of(files_.fleet(), self_), system_random(), *this) {
   monitor_.emplace(
-      self_.metrics,
-      [this, &daemon](Metrics& metrics) {
-        daemon.collect(metrics);
-        collect(metrics);
-      },
-      [this, &daemon] {
-        const std::optional<std::string> of_files = daemon.trouble();
-        return of_files ? of_files : trouble();
-      });
+      self_.metrics, daemon, [this](Metrics& metrics) { collect(metrics); },
+      [this] { return trouble(); });
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
