@@ -129,6 +129,10 @@ void read_station(Section section, Fleet& fleet) {
   section.optional("handoffs", fleet.handoffs);
   section.optional("persona", fleet.persona);
   section.optional("roots", fleet.roots);
+  section.optional("profile_version", fleet.profile_version);
+  if (const uint8_t version = fleet.profile_version; version != 0 && version != 5 && version != 7) {
+    section.fail("profile_version", "must be 5 or 7");
+  }
   section.finish();
 }
 

@@ -146,6 +146,8 @@ struct Fleet {
   std::string persona = "chromium";
   // A PEM file of the roots that clients trust for decoys; empty for each client's own.
   std::string roots;
+  // The version of the profile format in which sites are learned. 0 keeps that of the last bundle.
+  uint8_t profile_version = 0;
   Egress egress;
   Limits limits;
   std::vector<Tap> taps;

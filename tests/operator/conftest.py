@@ -1,4 +1,4 @@
-"""A running tap and relay that were exported by 0.3.0."""
+"""A running tap and relay that were exported by 0.3.0, and whose users have today's client."""
 
 import shutil
 import subprocess
@@ -21,7 +21,8 @@ def ctl(tmp_path, request):
     for name in missing:
         (root / name).unlink()
     for name in ("station/fleet.toml", "station/.fleet.sent"):
-        tables = (root / name).read_text().split("\n\n")
+        text = (root / name).read_text().replace("[station]", "[station]\nprofile_version = 7")
+        tables = text.split("\n\n")
         (root / name).write_text("\n\n".join(
             table for table in tables if '"tap1"' not in table and '"relay1"' not in table))
     with (root / "nodes.log").open("a") as log, subprocess.Popen(

@@ -122,7 +122,8 @@ class Series {
 }  // namespace
 
 cover::Learner::Result learn_from(const std::string& host, const std::vector<std::string>& captures,
-                                  const std::vector<std::string>& key_logs, Methods methods) {
+                                  const std::vector<std::string>& key_logs, uint8_t version,
+                                  Methods methods) {
   cover::KeyLog keys;
   size_t secrets = 0;
   for (const std::string& path : key_logs) {
@@ -146,7 +147,7 @@ cover::Learner::Result learn_from(const std::string& host, const std::vector<std
     const bool continues = nearest != all.end() && pause(*nearest) != Duration::max();
     (continues ? *nearest : all.emplace_back(host, keys)).add(file, skipped);
   }
-  cover::Learner learner(host);
+  cover::Learner learner(host, version);
   for (; !all.empty(); all.pop_front()) {
     all.front().teach(learner, methods, skipped);
   }

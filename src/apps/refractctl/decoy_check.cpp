@@ -38,7 +38,7 @@ class Findings {
 void check_visits(const Options& options, const tls::Persona& persona,
                   const std::optional<io::Sending>& sending, Findings& findings) {
   const cover::Learner::Result learned =
-      learn_from(options.host, options.captures, options.key_logs);
+      learn_from(options.host, options.captures, options.key_logs, cover::Profile::kNewestVersion);
   for (const auto& [reason, count] : learned.skipped) {
     findings.note(true, "captures", fmt::format("left out: {} {}", count, reason));
   }

@@ -5,6 +5,7 @@
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/pools.hpp"
 #include "apps/refractctl/profile_history.hpp"
+#include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/site_records.hpp"
 #include "config/section.hpp"
 #include "io/survey/profile_size.hpp"
@@ -28,6 +29,8 @@ Bytes counted(const Examiner& examiner, cover::Profile profile,
     throw Error("the profile of {} may hold secret paths; run `refractctl profile probe` first",
                 profile.host);
   }
+  require_readable(examiner.files, examiner.fleet, cover::Profile::kNewestVersion,
+                   "a counted site");
   examiner.require_consent(profile.host);
   count_site(profile, examiner.site(profile.host, {addresses.front(), port}), addresses,
              examiner.pem, options);

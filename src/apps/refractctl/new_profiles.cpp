@@ -4,6 +4,7 @@
 
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/profile_history.hpp"
+#include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/stateless.hpp"
 #include "cover/learn/public_targets.hpp"
@@ -83,6 +84,9 @@ void check_new_profiles(const io::FleetFiles& files, const config::Fleet& fleet,
       }
       if (const auto lack = lack_of(path, files.resolve(old))) {
         throw Error("{}", *lack);
+      }
+      if (const auto profile = read_profile(path)) {
+        require_readable(files, fleet, profile->version, "the new profile of " + decoy.name);
       }
     }
   }

@@ -15,8 +15,8 @@ namespace refract::ctl {
 void require_vetted(const io::FleetFiles& files, const config::Fleet& fleet, std::string_view host,
                     const io::Path& path);
 
-// Throws Error if a profile that was not listed at `last` lacks it, or is too large to
-// send.
+// Throws Error if a profile that was not listed at `last` lacks it, is too large to send, or is
+// too new for users' clients.
 void check_new_profiles(const io::FleetFiles& files, const config::Fleet& fleet, const State& last);
 
 // Names the listed decoys whose profiles are too large or were never probed, on standard error.

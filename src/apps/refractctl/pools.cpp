@@ -1,5 +1,6 @@
 #include "apps/refractctl/pools.hpp"
 
+#include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "cover/learn/stocking.hpp"
 #include "cover/pool_index.hpp"
@@ -90,6 +91,7 @@ void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch
   if (const auto flaw = flaw_of(batch, tls::load_persona(persona_of(files, change.fleet)))) {
     throw Error("the batch does not suit {}: {}", decoy.name, *flaw);
   }
+  require_readable(files, change.fleet, batch.version, "the batch");
   batch.habits = listed.habits;
   batch.limits = listed.limits;
   if (!listed.stock.shelves.empty()) {

@@ -3,6 +3,7 @@
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/profile_history.hpp"
+#include "apps/refractctl/profile_version.hpp"
 #include "config/section.hpp"
 #include "cover/draw.hpp"
 #include "cover/learn/public_targets.hpp"
@@ -25,13 +26,15 @@ struct LearnOptions {
   bool elsewhere = false;
 };
 
-void learn(const LearnOptions& options) {
+void learn(const io::FleetFiles& files, const LearnOptions& options) {
   require_not_archive(options.out);
   const std::string host = config::host_name(options.host);
+  const uint8_t version = exists(files.fleet_path()) ? profile_version_of(files, files.fleet())
+                                                     : cover::Profile::kNewestVersion;
   // Measured first, before the work of learning has heated the machine.
   const Duration yardstick =
       options.elsewhere ? 0ns : io::Yardstick(io::Yardstick::kThorough).read();
-  cover::Learner::Result result = learn_from(host, options.captures, options.key_logs);
+  cover::Learner::Result result = learn_from(host, options.captures, options.key_logs, version);
   cover::Profile profile = cover::Profile::parse(result.profile);
   profile.yardstick_ns = yardstick / 1ns;
   result.profile = profile.store();
@@ -103,7 +106,7 @@ void add_learn(CLI::App& profile) {
   command.add_option("--out", options->out, "The profile to write")->type_name("FILE")->required();
   command.add_flag("--captured-elsewhere", options->elsewhere,
                    "The client ran on a machine of another speed than this one");
-  command.callback([options] { learn(*options); });
+  command.callback([&command, options] { learn(fleet_files(command), *options); });
 }
 
 void add_show(CLI::App& profile) {

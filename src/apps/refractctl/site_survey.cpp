@@ -8,6 +8,7 @@
 
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/long_connections.hpp"
+#include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
 #include "cover/request_writer.hpp"
@@ -120,7 +121,7 @@ std::string left_out(const cover::Learner::Result& learned) {
 
 // Most of what can fail here is ours: the browser, the capture, or the room for it.
 cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Habits& habits,
-                                    Surveyed& found) try {
+                                    uint8_t version, Surveyed& found) try {
   const io::Browsing browsing(site, habits);
   if (!exists(browsing.key_log())) {
     throw Error("its program made no connection");
@@ -133,10 +134,11 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
         "its pages open a WebSocket, which was blocked; if its owner agrees, survey it with "
         "--consent --sockets");
   }
-  cover::Learner::Result learned = learn_from(site.host, {browsing.capture()}, {browsing.key_log()},
-                                              habits.may_open_sockets ? Methods::kSocketMessages
-                                              : habits.may_post_to.empty() ? Methods::kGet
-                                                                           : Methods::kPost);
+  cover::Learner::Result learned =
+      learn_from(site.host, {browsing.capture()}, {browsing.key_log()}, version,
+                 habits.may_open_sockets      ? Methods::kSocketMessages
+                 : habits.may_post_to.empty() ? Methods::kGet
+                                              : Methods::kPost);
   if (learned.visits < kLeastVisits) {
     throw Error("only {} of them could be used, and a profile needs {}{}", learned.visits,
                 kLeastVisits, left_out(learned));
@@ -173,7 +175,8 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
         "chromium needs none, and if scripts set more, say how many with --cookie-bytes",
         habits.cookies.size(), cover::kOfferRoom);
   }
-  const cover::Learner::Result learned = learn_visits(site, habits, found);
+  const cover::Learner::Result learned =
+      learn_visits(site, habits, profile_version_of(examiner.files, examiner.fleet), found);
   const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
   if (const auto doubt = doubt_about(learned, habits.pages)) {
     throw Passing("{}", *doubt);

@@ -3,6 +3,7 @@
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/new_profiles.hpp"
+#include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/status_page.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "io/system/clock.hpp"
@@ -152,6 +153,7 @@ void add_status(CLI::App& app) {
       print_table(nodes);
       warn_of_untapped_links(nodes);
       warn_of_old_profiles(files, files.fleet());
+      note_older_version(files, files.fleet());
       ask_about_nats(files.fleet());
     }
   });

@@ -123,12 +123,17 @@ Learner::Result Learner::finish() && {
   if (const size_t count = drop_rare_random_paths(transcripts_); count > 0) {
     skipped_["asked for a path that may hold a secret"] += count;
   }
+  const bool is_older = version_ < Profile::kNewestVersion;
+  if (const size_t count = std::erase_if(
+          transcripts_, [&](const auto& entry) { return is_older && is_socket(entry.second); })) {
+    skipped_["opened a WebSocket, which needs a newer profile version"] += count;
+  }
   const size_t http2 = std::ranges::count_if(
       transcripts_, [](const auto& entry) { return entry.second.protocol == Protocol::kHttp2; });
   const size_t pages = std::ranges::count_if(
       transcripts_, [](const auto& entry) { return !is_socket(entry.second); });
   const Protocol protocol = 2 * http2 > pages ? Protocol::kHttp2 : Protocol::kHttp1;
-  std::optional<UpdateFinder> updates = take_window_updates(transcripts_);
+  std::optional<UpdateFinder> updates = is_older ? std::nullopt : take_window_updates(transcripts_);
   Grants grants;
   Pauses pauses;
   StallFinder finder;
@@ -160,6 +165,7 @@ Learner::Result Learner::finish() && {
   std::vector<std::string> warnings = warnings_about(cutter, habits.obstacle);
   const bool may_be_the_path = habits.may_be_the_path && warnings.size() == 1;
   Profile profile = std::move(cutter).finish();
+  profile.version = version_;
   profile.host = host_;
   profile.protocol = protocol;
   profile.habits = habits.habits;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cover/learn/dissector.hpp"
+#include "cover/profile.hpp"
 
 namespace refract::cover {
 
@@ -34,7 +35,9 @@ class Learner {
     std::map<std::string, Answers> answers;
   };
 
-  explicit Learner(std::string host) : host_(std::move(host)) {}
+  // An older `version` of the format is for clients that read no other.
+  explicit Learner(std::string host, uint8_t version = Profile::kNewestVersion)
+      : host_(std::move(host)), version_(version) {}
 
   void add(Dissector::Result capture);
 
@@ -43,6 +46,7 @@ class Learner {
 
  private:
   std::string host_;
+  uint8_t version_;
   // By the client's random, which also shuffles them.
   std::map<ByteArray<32>, Transcript> transcripts_;
   Skipped skipped_;
