@@ -32,6 +32,12 @@ groups:
         for: 5m
         annotations:
           summary: "Some node has missed a change. `refractctl status` names it, and `refractctl apply` updates it."
+      - alert: RefractVersionsDiffer
+        # Nodes from before 0.6.0 do not say theirs.
+        expr: count(count by (version) (refract_build_info or (refract_ready unless on (instance) refract_build_info))) > 1
+        for: 6h
+        annotations:
+          summary: "An upgrade has missed some node. `refractctl status` names it."
       - alert: RefractNodeDown
         expr: up{job="refract"} == 0
         for: 1m

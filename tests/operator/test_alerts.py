@@ -12,10 +12,12 @@ FOLLOWED, TAKEN = (f'refract_relay_decoy_{what}_total{{decoy="news"}}'
                    for what in ("followed", "won"))
 SHED = 'refract_tap_shed_total{reason="%s"}'
 SETTINGS = 'refract_settings_info{node="%s", fleet="%s", state="%s"}'
+BUILD = 'refract_build_info{instance="%s", version="%s"}'
 # Each has a sample a minute for seven hours, of which the last half hour may differ.
 STEADY, ENDS = "0+600x420", "0+600x390 234000x30"
 SOUND = {WON: STEADY, FOLLOWED: STEADY, TAKEN: STEADY, "refract_tap_hellos_total": STEADY,
          "refract_relay_tunnels": "100x420", "refract_stopped": "0x420",
+         BUILD % ("a", "0.6.0"): "1x420", 'refract_ready{instance="a"}': "1x420",
          SETTINGS % ("a", "1", "1"): "1x420", SETTINGS % ("keyless", "1", ""): "1x420"}
 NOBODY = {WON: ENDS, FOLLOWED: ENDS, TAKEN: ENDS}
 
@@ -27,6 +29,8 @@ NOBODY = {WON: ENDS, FOLLOWED: ENDS, TAKEN: ENDS}
     ({TAKEN: "0+100x420"}, ["DecoyLosesFlows"]),
     ({SETTINGS % ("b", "0", "1"): "1x420"}, ["NodesDiffer"]),
     ({SETTINGS % ("b", "1", "0"): "1x420"}, ["NodesDiffer"]),
+    ({BUILD % ("b", "0.7.0"): "1x420"}, ["VersionsDiffer"]),
+    ({'refract_ready{instance="older"}': "1x420"}, ["VersionsDiffer"]),
     (NOBODY | {"refract_stopped": "0x390 1x30", SHED % "withheld": STEADY}, ["Stopped"]),
     ({SHED % "too_old": STEADY}, ["TapShedsHellos"]),
     ({'refract_relay_tap_silent{tap="a"}': "1x420"}, ["TapSilent"]),

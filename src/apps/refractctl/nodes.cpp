@@ -7,6 +7,7 @@
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/draining.hpp"
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
@@ -200,39 +201,6 @@ CLI::App* add_kind(CLI::App& app, const std::string& kind) {
   return add;
 }
 
-bool set_draining(const io::FleetFiles& files, const std::string& name, bool draining) {
-  return try_change(files, [&](Change& change) {
-    change.text.set(change.fleet.node(name).name, {"draining", fmt::to_string(draining)});
-  });
-}
-
-// A draining tap starts no handoff, so users who stayed on its link would be left with none.
-// `fleet` is from before the drain.
-void move_users_off(const io::FleetFiles& files, const config::Fleet& fleet,
-                    const config::Tap& tap) {
-  constexpr Duration kLongestClosing = 15s;
-  constexpr Duration kLongestLull = 2s;
-  const config::Warden* warden = fleet.warden_of(tap);
-  const NodeStatus before = ask_between_changes(files, tap.name);
-  const Instant deadline = io::now() + (warden != nullptr ? kLongestClosing : kLongestLull);
-  std::optional<std::string> cause = "it has no warden";
-  while (before.state != "down" && io::now() < deadline) {
-    if (warden != nullptr) {
-      cause = why_not_closed(ask_between_changes(files, warden->name), tap.name);
-    }
-    if (!cause) {
-      fmt::print("{} keeps the link of {} closed.\n", warden->name, tap.name);
-      return;
-    }
-    std::this_thread::sleep_for(100ms);
-  }
-  if (ask_between_changes(files, tap.name).tags > before.tags) {
-    set_draining(files, tap.name, tap.draining);
-    throw Error("users still cross {}, and {}. Route traffic off its link, and drain it again",
-                tap.name, *cause);
-  }
-}
-
 void drain(const io::FleetFiles& files, const std::string& name, std::chrono::seconds wait) {
   const config::Fleet fleet = files.fleet();
   const bool delivered = set_draining(files, name, true);
@@ -247,7 +215,7 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
     require_no_link_held(status);
-    const uint64_t flows = status.gated.value_or(status.flows);
+    const uint64_t flows = status.flows_to_lose();
     if (flows + status.streams == 0) {
       fmt::print("{} is idle, and can be stopped.\n", name);
       require_delivered(delivered);

@@ -170,6 +170,7 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     const std::string health = reply.at("health");
     status.is_healthy = health.starts_with("ready\n");
     status.run = reply.value("run", "");
+    status.uptime = 1s * reply.value("uptime", 0);
     if (!standard.state.follows(reply.value("state", ""))) {
       status.state = "ahead";
       status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
@@ -197,6 +198,9 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     }
     if (status.detail.empty() && reply.value("awaits_restart", false)) {
       status.detail = "a change waits for its restart";
+    }
+    if (status.detail.empty() && status.version != REFRACT_VERSION) {
+      status.detail = "it runs another version than this refractctl, which is " REFRACT_VERSION;
     }
   } catch (const std::exception& error) {
     status.state = "down";

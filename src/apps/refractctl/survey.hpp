@@ -21,6 +21,7 @@ struct NodeStatus {
   std::string version;
   // It changes when the daemon restarts.
   std::string run;
+  Duration uptime{};
   uint64_t flows = 0;
   // Of a tap that starts no handoff: the flows that would die with it.
   std::optional<uint64_t> gated;
@@ -50,6 +51,8 @@ struct NodeStatus {
   // A warden's: the state of each tap's link, and the taps in whose place it answers.
   std::map<std::string, std::string> links;
   std::set<std::string> stood_in;
+
+  [[nodiscard]] uint64_t flows_to_lose() const { return gated.value_or(flows); }
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,

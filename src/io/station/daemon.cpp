@@ -86,7 +86,8 @@ Daemon::Daemon(FleetFiles files, Keyless keyless)
       seen_(stamps()),
       applied_(files_.hashes()),
       challenge_(to_hex(system_random().key())),
-      run_(std::to_string(system_random().u64())) {
+      run_(std::to_string(system_random().u64())),
+      started_(now()) {
   survive_broken_invariants();
   const sigset_t signals = awaited_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -148,6 +149,7 @@ void Daemon::note_in_force() {
 }
 
 void Daemon::collect(Metrics& metrics) const {
+  metrics.gauge("refract_build_info", "The program's version.", 1, {{"version", REFRACT_VERSION}});
   if (const auto in_force = in_force_.load()) {
     metrics.gauge("refract_settings_info", "Digests of its fleet file and of its last change.", 1,
                   in_force->labels);
@@ -215,6 +217,7 @@ Json Daemon::status(const config::Node& self) {
   reply["switch"] = files_.read(FleetFiles::kSwitchName).value_or("");
   reply["challenge"] = challenge_;
   reply["run"] = run_;
+  reply["uptime"] = (now() - started_) / 1s;
   return reply;
 }
 

@@ -80,6 +80,7 @@ class Daemon {
   std::string challenge_;
   // Tells this start of the daemon from any other.
   std::string run_;
+  Instant started_;
 };
 
 }  // namespace refract::io
