@@ -23,6 +23,8 @@ UPLINK = "eth0"
 TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE = "west", "east", "backplane"
 BLOCKED_NAME = "blocked.example"
 DOMESTIC_NAME = "domestic.example"  # on the censor's own machine, so only clients reach it
+# Of a cable's end at its simulator or router. No host has so many interfaces.
+_FIRST_PORT_INDEX = 100_000
 
 
 @dataclass(frozen=True)
@@ -73,14 +75,17 @@ def _cables(plan: Plan, host: Host) -> list[Cable]:
 
 def _plug(lab: Lab, fabric: str) -> None:
     """Creates one simulator's cables, or one router's."""
-    commands, offloads = [], []
+    commands: list[str] = []
+    offloads = []
     for host in lab.plan.hosts.values():
         for cable in _cables(lab.plan, host):
             if cable.fabric != fabric:
                 continue
+            # Where both ends have one index, Linux reports a lost carrier up to a second late.
+            index = f"index {_FIRST_PORT_INDEX + len(commands)}"
             # XDP can send into a veth only if the far end has GRO, which must not merge frames.
             commands.append(
-                f"link add name {cable.port} mtu {cable.mtu} gro_max_size 1 up type veth"
+                f"link add name {cable.port} {index} mtu {cable.mtu} gro_max_size 1 up type veth"
                 f" peer name {cable.interface} mtu {cable.mtu} address {cable.mac}"
                 f" netns {lab.namespace(host)}"
             )
