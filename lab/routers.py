@@ -149,6 +149,12 @@ def wait_for_links(lab: Lab, taps: list[Host], seconds: float = 60) -> None:
                and all(map(is_watched, lab.plan.routers)), "routes over the taps", seconds)
 
 
+def wait_for_sessions(lab: Lab, tap: Host) -> None:
+    """Until the carrier's router has those of that link, whether or not they bring routes."""
+    wait_until(lambda: _ask(lab, EAST, f'show protocols "{tap.name}_*"').count("Established")
+               == len(FAMILIES), f"the sessions over {tap.name}", 60)
+
+
 def obey(lab: Lab, conditions: Conditions) -> None:
     """Returns once no route crosses a tap that is to be avoided."""
     for router in lab.plan.routers:

@@ -38,8 +38,10 @@ void Link::review(const Facts& facts, Instant now) {
   const bool is_unready = duty_ == Duty::kInUse && facts.holds_back && !facts.another_is_missing;
   track(lost_since_, facts.is_lacked || is_unready, now);
   track(sound_since_, facts.is_sound && !facts.is_draining, now);
-  if (duty_ == Duty::kStandingIn &&
-      sound_since_ <= now - (facts.another_is_missing ? kSteady : steady_)) {
+  const Duration steady = facts.group_waits          ? kShortestSteady
+                          : facts.another_is_missing ? kSteady
+                                                     : steady_;
+  if (duty_ == Duty::kStandingIn && sound_since_ <= now - steady) {
     move_to(Duty::kRecalling, now);
   } else if (duty_ == Duty::kRecalling && status_.is_closed() && under_way_ != Verb::kOpen &&
              (lost_since_ <= now - kGrace || facts.is_draining)) {
@@ -55,9 +57,9 @@ std::optional<Verb> Link::choose(const Facts& facts, Instant now) const {
   if (status_.routing == Routing::kUnknown || duty_ == Duty::kStandingIn) {
     return std::nullopt;
   }
+  const bool is_overdue = facts.another_is_missing && since_ <= now - kLongestCatchingUp;
   if (duty_ == Duty::kRecalling && facts.recalled == recall_ &&
-      (!status_.is_closed() ||
-       (facts.is_sound && (!facts.holds_back || facts.another_is_missing)))) {
+      (!status_.is_closed() || (facts.is_sound && (!facts.holds_back || is_overdue)))) {
     return Verb::kOpen;
   }
   if (status_.is_closed() || !facts.may_close ||

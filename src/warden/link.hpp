@@ -31,6 +31,8 @@ struct Facts {
   // Such a tap has caught up, and no other link is closed though it works.
   bool may_drain = false;
   bool another_is_missing = false;
+  // Another tap is lost and its link is not closed, so the group has no handoffs.
+  bool group_waits = false;
 };
 
 class Link {
@@ -44,6 +46,11 @@ class Link {
   static constexpr Duration kSteady = 2s;
   static constexpr Duration kLongestSteady = 256s;
   static constexpr Duration kFlapMemory = 30s;
+  // While its group waits, a tap that flaps can do no further harm.
+  static constexpr Duration kShortestSteady = 500ms;
+  // While another link is missing, one stays closed for so long at most for its tap to catch up.
+  // Each connection that begins meanwhile is one more that the tap would hold back.
+  static constexpr Duration kLongestCatchingUp = 2s;
 
   // `first_recall` is random, so that no two runs of a warden use the same numbers.
   explicit Link(uint64_t first_recall) : recall_(first_recall) {}
@@ -60,6 +67,10 @@ class Link {
   [[nodiscard]] const LinkStatus& status() const { return status_; }
   // Why the hook did not obey the last order that is still wanted, or empty.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  // Its tap has been lost for longer than is waited out, and nobody answers for it.
+  [[nodiscard]] bool stops_group(Instant now) const {
+    return duty_ == Duty::kInUse && lost_since_ <= now - kGrace;
+  }
   [[nodiscard]] uint64_t closings() const { return closings_; }
   // For the tap, or 0. It waits until a witness has every watch that the warden answered.
   [[nodiscard]] uint64_t recall(Instant now) const;

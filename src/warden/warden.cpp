@@ -163,6 +163,7 @@ void Warden::review(Instant now) {
         facts.may_close |= serves && !self_.draining;
         facts.may_drain |= serves && !theirs.holds_back;
         facts.another_is_missing |= !status.carries();
+        facts.group_waits |= other.link.stops_group(now);
         another_is_drained |= status.is_closed() && status.is_up;
       }
     }

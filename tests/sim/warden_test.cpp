@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
@@ -133,6 +134,69 @@ TEST(Warden, WaitsLongerForATapThatFlaps) {
     EXPECT_FALSE(stage.is_soon(Routing::kOpen, steady));
     EXPECT_TRUE(stage.is_soon(Routing::kOpen, 2s));
   }
+}
+
+TEST(Warden, OpensALinkBesideADeadOneOnlyOnceItsTapHasCaughtUp) {
+  Stage stage(Stage::with());
+  stage.strike(kTapPowerLoss, 1h, 1);
+  stage.lose_tap();
+  stage.heal();
+  EXPECT_TRUE(stage.is_soon(Routing::kOpen, 5s));
+  EXPECT_TRUE(stage.world.taps[0]->has_caught_up());
+}
+
+TEST(Warden, OpensALinkBesideADeadOneEvenIfItsTapCannotCatchUp) {
+  Stage stage(Stage::with());
+  stage.strike(kTapPowerLoss, 1h, 1);
+  stage.lose_tap();
+  stage.kill_relays();
+  stage.world.backplane->sever(*stage.world.taps[2], *stage.world.taps[0], kNever);
+  stage.heal();
+  EXPECT_TRUE(stage.is_soon(Routing::kOpen, 6s));
+  EXPECT_FALSE(stage.world.taps[0]->has_caught_up());
+}
+
+TEST(Warden, HurriesAReturnForWhichItsGroupWaits) {
+  Stage stage(Stage::with());
+  stage.lose_tap();
+  stage.strike(kCutTap, 1h, 1);
+  stage.wait(2s);
+  stage.heal();
+  EXPECT_TRUE(stage.is_soon(Routing::kClosed, warden::Link::kSteady, 1));
+}
+
+// What a link carries is what its tap's death loses until the routers notice.
+TEST(Warden, LeavesNoMoreTrafficOnALinkThanThereIsWithoutIt) {
+  const auto links_in_use = [](bool wardens) {
+    Scenario scenario = Stage::with();
+    scenario.wardens = wardens;
+    Stage stage(scenario);
+    stage.strike(kCutTap);
+    stage.wait(3s);
+    return std::ranges::count_if(
+        std::array{0, 1, 2}, [&](unsigned tap) { return stage.world.network->may_route(0, tap); });
+  };
+  ASSERT_EQ(links_in_use(false), 3);
+  KNOWN_BUG(3620, { EXPECT_EQ(links_in_use(true), 3); });
+}
+
+TEST(Warden, ADeadFlowDrawsAResetThroughTheLastLinkEvenIfItsTapIsSlow) {
+  const auto unanswered = [](bool is_slow) {
+    Stage stage(Stage::with(Plant::kNone, 2));
+    stage.world.network->reroute_all({{1}, {0}});
+    EXPECT_TRUE(stage.has_handoff_within(10s));
+    stage.strike(kTapPowerLoss);
+    const Instant died = stage.world.now();
+    if (is_slow) {
+      stage.strike(kSlowTap, 1h, 1);
+    }
+    stage.wait(12s);
+    return std::ranges::count_if(stage.world.judge.connections(), [&](const Connection& each) {
+      return each.grant_used && each.last_asked > std::max(each.last_answered, died + 7s);
+    });
+  };
+  ASSERT_EQ(unanswered(false), 0);
+  KNOWN_BUG(3621, { EXPECT_EQ(unanswered(true), 0); });
 }
 
 TEST(Warden, MovesTheRoutesOfATapThatIsDrainedAndResumed) {
