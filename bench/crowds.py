@@ -14,12 +14,12 @@ import os
 import signal
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
-from typing import Any, Iterable
+from typing import Any, Callable, Iterable
 
 from bench.relay_cores import shell
 from lab import fleet, links, network, wiring
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Host, Link, Plan, client_host
-from lab.routes import Conditions, route
+from lab.routes import Conditions, Route, route
 from lab.runtime import BIN, CORES, Lab, run
 from lab.wiring import BACKPLANE, INTERNET, east_port, west_port
 
@@ -29,6 +29,7 @@ ORIGIN_PORT = 8443
 PATIENCE_SECONDS = 60
 # Users are numbered as clients, from so far up that addresses end in CROWDS_LAST_BYTE or more.
 _FIRST, _PREFIXES = 3072, 1024
+MOST_USERS = 234 * 256
 _ETHERNET_HEADER = 14
 # A wake-up for each frame would cost more than all else that the links do.
 LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 1000, "--spread-relays"],
@@ -66,8 +67,8 @@ def _in_series(first: Link, *rest: Link) -> dict[str, float]:
                           jitter_ms=sum(link.jitter_ms for link in (first, *rest))))
 
 
-def table(plan: Plan, conditions: Conditions, users: Iterable[int],
-          processes: int = PROCESSES) -> Table:
+def table(plan: Plan, conditions: Conditions, users: Iterable[int], processes: int = PROCESSES,
+          routing: Callable[[Plan, Conditions, Host, Host], Route] = route) -> Table:
     """For the internet's link simulator."""
     links: dict[str, dict[str, float]] = {}
     routes = []
@@ -91,7 +92,7 @@ def table(plan: Plan, conditions: Conditions, users: Iterable[int],
         add(plan.abroad.name, plan.origin.name, f"{near} up direct", near, origin)
         add(plan.origin.name, plan.abroad.name, f"{near} down direct", origin, near)
         for decoy in plan.decoys:
-            far, taps = decoy.addresses[family], route(plan, conditions, host, decoy)
+            far, taps = decoy.addresses[family], routing(plan, conditions, host, decoy)
             for tap_name in taps.up:
                 add(port, west_port(tap_name), f"{near} up", near, far)
             for tap_name in taps.down:
@@ -161,6 +162,7 @@ class Load:
     error: str
     # Seconds until its first connection was secured, and until its document had come.
     marks: list[float] = field(default_factory=list)
+    tries: int = 1
 
     @property
     def end(self) -> float:
@@ -180,8 +182,9 @@ def read_loads(logs: Iterable[Path]) -> list[Load]:
 class Crowd:
     """Times are the calendar's."""
 
-    def __init__(self, lab: Lab, processes: int = PROCESSES) -> None:
-        """`processes` is that of the table."""
+    def __init__(self, lab: Lab, processes: int = PROCESSES, reloads: bool = False) -> None:
+        """`processes` is that of the table. With `reloads`, users try a failed page again."""
+        self._flags = ["--reload"] * reloads
         self._lab, self._host = lab, lab.plan.abroad
         self._on_wire = [f"crowd{index}" for index in range(processes)]
         self._on_linux = [f"crowd-linux{index}"
@@ -203,7 +206,7 @@ class Crowd:
         lab.spawn(self._host, job, [
             "nice", BIN / "bench-crowd", "--orders", lab.dir / job, "--seed", lab.plan.seed,
             "--bundle", fleet.bundle_file(lab), "--origin", *lab.plan.origin.addresses,
-            "--patience", PATIENCE_SECONDS, *wire,
+            "--patience", PATIENCE_SECONDS, *wire, *self._flags,
             "--profiles", *fleet.fleet_file(lab).parent.glob("*.profile")])
 
     def restart(self) -> None:

@@ -23,6 +23,7 @@ MAX_CATALOGUE = 5000
 _CONTENTS_PER_KIND = 9
 ACCESS_BUFFER_MS = 100
 _MOST_GROUPED_CLIENTS = 1024
+MAX_GROUPS = 64
 BACKPLANE_PREFIX = "198.19.128.0/17"
 
 
@@ -137,8 +138,8 @@ class Options:
         if self.warden and (self.warden not in WARDEN_MODES or not self.routed or self.taps < 2):
             raise LabError(f"--warden is {' or '.join(WARDEN_MODES)}, and needs --routed and two"
                            " taps")
-        if not 1 <= self.groups <= self.taps:
-            raise LabError("--groups must be between 1 and the number of taps")
+        if not 1 <= self.groups <= min(self.taps, MAX_GROUPS):
+            raise LabError(f"--groups must be between 1 and {min(self.taps, MAX_GROUPS)}")
         if self.product and self.taps < 2 * self.groups and self.routes in ("split", "mixed",
                                                                             "sparse", "series"):
             raise LabError(f"--routes {self.routes} needs at least two taps in each group")

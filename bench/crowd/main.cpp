@@ -25,6 +25,7 @@ namespace refract::crowd {
 namespace {
 
 constexpr Duration kReadOrdersEvery = 50ms;
+constexpr Duration kReloadAfter = 1s;
 // Users on a wire have their links to hide a longer tick in.
 constexpr Duration kTick = 1ms, kTickOnWire = 4ms;
 
@@ -34,6 +35,7 @@ struct Settings {
   std::vector<std::string> profiles;
   std::vector<std::string> origin;
   std::tuple<std::string, std::string, int> wire;
+  bool reloads = false;
   uint64_t seed = 1;
   double patience = 120;
   double seconds = 3600;
@@ -62,6 +64,7 @@ class Crowd {
     std::string kind;
     uint64_t page;
     double start;
+    unsigned tries = 1;
   };
   struct Visit {
     std::optional<Load> load;
@@ -126,7 +129,7 @@ class Crowd {
     const nlohmann::json line{{"kind", order.kind},   {"page", order.page},
                               {"start", order.start}, {"seconds", seconds_since(order)},
                               {"bytes", bytes},       {"error", error},
-                              {"marks", marks}};
+                              {"marks", marks},       {"tries", order.tries}};
     std::cout << line << '\n' << std::flush;
   }
 
@@ -134,7 +137,14 @@ class Crowd {
     sim::Timeline& timeline = kernel_.timeline();
     const auto visit = visits_.emplace(visits_.end());
     const auto report = [=, this, &timeline](std::string_view error) {
-      print(order, visit->load->bytes(), error, visit->marks);
+      if (settings_.reloads && order.kind == "page" && !error.empty() &&
+          seconds_since(order) + kReloadAfter / 1.0s < settings_.patience) {
+        timeline.after(kReloadAfter, [=, this] {
+          load(dial, {order.kind, order.page, order.start, order.tries + 1});
+        });
+      } else {
+        print(order, visit->load->bytes(), error, visit->marks);
+      }
       visit->alarm->set(kNever);
       timeline.after({}, [=, this] { visits_.erase(visit); });
     };
@@ -199,6 +209,7 @@ int main(int argc, char** argv) {
       "The link simulator's socket, a worker's, and a port: for users with no kernel TCP");
   app.add_option("--seed", settings.seed, "Generates the sites");
   app.add_option("--patience", settings.patience, "Seconds after which a load has failed");
+  app.add_flag("--reload", settings.reloads, "Users try a failed page again, within that patience");
   app.add_option("--seconds", settings.seconds, "After which it ends");
   return refract::io::run_program(app, argc, argv, [&] { refract::crowd::run(settings); });
 }

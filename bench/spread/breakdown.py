@@ -43,7 +43,7 @@ def _machine(folder: Path, kind: str, loads: list[Load], since: float, until: fl
                    [load for load in loads if load.kind == "page" and since <= load.start < until])
 
 
-def _table(head: Iterable[str], lines: Iterable[Iterable[str]]) -> None:
+def print_table(head: Iterable[str], lines: Iterable[Iterable[str]]) -> None:
     head = list(head)
     print(*("| " + " | ".join(line) + " |" for line in (head, ["---"] * len(head), *lines)), "",
           sep="\n")
@@ -66,35 +66,35 @@ def _print_slowest(plan: Plan, machines: list[Machine], direct: dict[int, Load])
                 f"{mean(machine.states['withheld'] for _, machine in some):.0%}",
                 f"{max(Counter(id(machine) for _, machine in some).values()) / len(some):.0%}"]
 
-    _table(["Pages", "Count", "Seconds", "The same directly", "MB", "On a lossy link",
-            "Withheld from their machine", "On one machine"],
-           [["All", *describe(pages)], ["Slowest 1%", *describe(pages[:len(pages) // 100 + 1])]])
+    print_table(["Pages", "Count", "Seconds", "The same directly", "MB", "On a lossy link",
+                 "Withheld from their machine", "On one machine"],
+                [["All", *describe(pages)],
+                 ["Slowest 1%", *describe(pages[:len(pages) // 100 + 1])]])
 
 
 def report(inventory: Inventory, results: Path, since: float, until: float) -> None:
-    """Of a stretch with no faults, in seconds from the first page."""
+    """Of a stretch with no faults, between two calendar times."""
     folders = {min(results.rglob(f"{address}-*")): address
                for address in {*inventory.addresses.values()}}
     loads = {folder: crowds.read_loads(folder.glob("abroad.crowd*.log")) for folder in folders}
     every = [load for own in loads.values() for load in own]
-    start = min(load.start for load in every if load.kind == "page")
     direct = {load.page: load for load in every if load.kind == "direct" and not load.error}
     machines = [_machine(folder, ", ".join(part.rstrip(digits) for part in inventory.parts(there)),
-                         loads[folder], start + since, start + until)
+                         loads[folder], since, until)
                 for folder, there in folders.items()]
     whole = [load for machine in machines for load in machine.loads
              if not load.error and load.page in direct]
-    _table(["Seconds: median; 90%; 99%; last", "Directly", "Through the station"],
-           [[name, _spread([phase(direct[load.page]) for load in whole], 2),
-             _spread([phase(load) for load in whole], 2)] for name, phase in _PHASES.items()])
+    print_table(["Seconds: median; 90%; 99%; last", "Directly", "Through the station"],
+                [[name, _spread([phase(direct[load.page]) for load in whole], 2),
+                  _spread([phase(load) for load in whole], 2)] for name, phase in _PHASES.items()])
 
     kinds = defaultdict(list)
     for machine in machines:
         kinds[machine.kind].append(machine)
-    _table(["% of a machine: median; 90%; most", *_STATES],
-           [[f"{len(some)} of {kind}",
-             *(_spread([100 * each.states[state] for each in some], 0, (0.5, 0.9, 1))
-               for state in _STATES)] for kind, some in kinds.items()])
+    print_table(["% of a machine: median; 90%; most", *_STATES],
+                [[f"{len(some)} of {kind}",
+                  *(_spread([100 * each.states[state] for each in some], 0, (0.5, 0.9, 1))
+                    for state in _STATES)] for kind, some in kinds.items()])
     for kind, some in kinds.items():
         cores = Counter[str]()
         for machine in some:

@@ -5,15 +5,19 @@ or crowd. An edge is a share of the clients, with a censor, the decoys and the o
 and its wire is judged. A crowd has decoys and an origin too, and makes load: see bench/crowds.py.
 Relays reach a crowd's origin, unless their line names one of its own. A cell is a crowd and a tap
 on one machine, and a relay and an origin on another, so that only the backplane lies between them.
+Cell N is in route group N modulo their number. Some of its routes cross another tap of that group.
 """
 
 import re
 from dataclasses import dataclass, replace
 from ipaddress import IPv4Address
 from pathlib import Path
+from string import ascii_lowercase
 
+from bench.crowds import MOST_USERS
 from lab.errors import LabError
-from lab.plan import Options, Plan
+from lab.plan import MAX_GROUPS, Host, Options, Plan
+from lab.routes import Conditions, Route, route
 from lab.wiring import BACKPLANE, INTERNET
 
 UDP_PORTS = {INTERNET: 7201, BACKPLANE: 7202}
@@ -27,6 +31,7 @@ class Inventory:
     addresses: dict[str, str]  # by part
     each_edge: Options  # but for which clients it has
     users: int  # of each crowd
+    split: float = 0  # the share of a cell's routes that go one way by another cell's tap
 
     @property
     def edges(self) -> list[str]:
@@ -36,12 +41,32 @@ class Inventory:
     def crowds(self) -> list[str]:
         return [f"crowd{i}" for i in range(_count(self.addresses, "crowd"))]
 
+    def group_of(self, part: str) -> int:
+        """Of a tap or a crowd."""
+        return int(part.lstrip(ascii_lowercase)) % self.each_edge.groups
+
     def users_of(self, crowd: str) -> list[int]:
         """A crowd lies in one route group, to which the plan deals users four at a time."""
         groups = self.each_edge.groups
         turn, group = divmod(self.crowds.index(crowd), groups)
-        return [4 * (index // 4 * groups + group) + index % 4
-                for index in range(turn * self.users, (turn + 1) * self.users)]
+        of_group = [number for number in range(MOST_USERS)
+                    if number // 4 % MAX_GROUPS % groups == group]
+        if len(of_group) < (turn + 1) * self.users:
+            raise LabError(f"the route group of {crowd} has addresses for {len(of_group)} users")
+        return of_group[turn * self.users:(turn + 1) * self.users]
+
+    def route(self, crowd: str, plan: Plan, conditions: Conditions, user: Host,
+              decoy: Host) -> Route:
+        """A crowd with a tap on its own machine keeps to it, but for the split routes."""
+        usable = [tap.name for tap in plan.route_group(user) if tap.name not in conditions.avoided]
+        own = [tap for tap in usable if self.addresses[tap] == self.addresses[crowd]]
+        if not own:
+            return route(plan, conditions, user, decoy)
+        draw = plan.random("cell's route", user.name, decoy.name)
+        ways = [(draw.choice(own),)] * 2
+        if (others := [tap for tap in usable if tap not in own]) and draw.random() < self.split:
+            ways[draw.randrange(2)] = (draw.choice(others),)
+        return Route(*ways)
 
     def edge_plan(self, edge: str) -> Plan:
         first = self.edges.index(edge) * self.each_edge.clients
@@ -78,7 +103,7 @@ def _count(addresses: dict[str, str], kind: str) -> int:
     return sum(part.startswith(kind) for part in addresses)
 
 
-def read(path: Path, options: Options, users: int) -> Inventory:
+def read(path: Path, options: Options, users: int, split: float = 0) -> Inventory:
     addresses: dict[str, str] = {}
     for number, line in enumerate(path.read_text("utf-8-sig").lower().splitlines(), 1):
         if not (words := line.partition("#")[0].split()):
@@ -97,8 +122,11 @@ def read(path: Path, options: Options, users: int) -> Inventory:
             if f"{kind}{index}" not in addresses:
                 raise LabError(f"{path} has no {kind}{index}")
     inventory = Inventory(addresses, replace(options, taps=_count(addresses, "tap"),
-                                             relays=_count(addresses, "relay")), users)
+                                             relays=_count(addresses, "relay")), users, split)
     ends = [part for part in addresses if part.startswith(("edge", "crowd", "origin"))]
     if len({addresses[part] for part in ends}) < len(ends):
         raise LabError(f"{path} puts two edges, crowds or origins on one machine")
+    inventory.each_edge.check()
+    for crowd in inventory.crowds[-options.groups:]:
+        inventory.users_of(crowd)
     return inventory

@@ -7,7 +7,6 @@ import signal
 import sys
 import time
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
 from itertools import cycle
 from pathlib import Path
 from random import Random
@@ -27,8 +26,9 @@ from lab.plan import Host
 from lab.promises import record, streams
 from lab.routes import Conditions
 from lab.runtime import CORES, ROOT, Lab, in_parallel, lab_name, wait_until
-from bench.spread import clocks, control, routing, usage
+from bench.spread import clocks, control, crash, routing, usage
 from bench.spread.inventory import CROWD_PROCESSES, UDP_PORTS, Inventory
+from bench.spread.load import Load
 from bench.spread.tables import Tables
 from lab.wiring import BACKPLANE, INTERNET
 
@@ -36,19 +36,10 @@ from lab.wiring import BACKPLANE, INTERNET
 SETTLE_SECONDS = 40
 # Taps and relays must outlast every edge. They stop on SIGTERM, or this long after the load.
 _LONGEST_WAIT_SECONDS = 300
-# Before the load begins, in which the crowds' users get their tunnels.
-JOIN_SECONDS = 40
+# From a user's start to its first page.
+_JOINING_SECONDS = 2
 # The internet's shortest link takes 5 ms, which hides that wait.
 _HOLD_US = {INTERNET: 2500, BACKPLANE: 300}
-
-
-@dataclass(frozen=True)
-class Load:
-    start: float  # calendar time
-    seconds: float
-    reading: tuple[float, float]  # between a user's pages
-    rates: list[float]  # each crowd's pages a second, in phases of equal length
-    newcomers: list[float]  # likewise, users who start their client and load a page
 
 
 def _sleep_until(deadline: float) -> None:
@@ -106,11 +97,13 @@ def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
     newcomers = list(zip(reversed(users), _arrivals(load, load.newcomers, draw)))
     if not (regulars := users[:len(users) - len(newcomers)]):
         raise LabError(f"a crowd of {len(users)} users is too small for so many newcomers")
-    people = crowds.Crowd(lab, CROWD_PROCESSES)
-    joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(regulars)))
+    people = crowds.Crowd(lab, CROWD_PROCESSES, reloads=True)
+    first = [(user, load.start - (load.warm_up - _JOINING_SECONDS) * (1 - index / len(regulars)))
              for index, user in enumerate(regulars)]
+    joins = [(user, at - _JOINING_SECONDS) for user, at in first]
     people.order("join", joins + newcomers)
     people.order("direct", joins)
+    people.order("page", first)
     people.order("page", newcomers)
     people.order("page", zip(cycle(regulars), _arrivals(load, load.rates, draw)))
     _sleep_until(start + load.seconds + crowds.PATIENCE_SECONDS + 1)
@@ -161,11 +154,13 @@ def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
             }), file=file)
 
 
-def _share_cores(parts: list[str]) -> Cores:
-    """A machine's only tap or relay gets cores that all else keeps off."""
+def _share_cores(parts: list[str], shards: int) -> Cores:
+    """A machine's relays, or its only tap, get cores that all else keeps off."""
     cores = sorted(os.sched_getaffinity(0))
     kinds = sorted(part.rstrip(digits) for part in parts if not part.startswith("origin"))
-    wanted = {("relay",): 1, ("tap",): CORES // 3, ("crowd", "tap"): 1}.get(tuple(kinds), 0)
+    wanted = {("tap",): CORES // 3, ("crowd", "tap"): max(1, CORES // 4)}.get(tuple(kinds), 0)
+    if set(kinds) == {"relay"}:
+        wanted = min(len(kinds) * shards, CORES - 1)
     others = len(cores) - wanted if CORES > 1 else len(cores)
     return Cores(cores[others:], cores[:others])
 
@@ -173,10 +168,11 @@ def _share_cores(parts: list[str]) -> Cores:
 def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out: Path) -> None:
     """Starting it again, after a power cut, brings the machine's nodes back empty."""
     start = time.monotonic() + load.start - time.time()
-    cores = _share_cores(inventory.parts(address))
+    cores = _share_cores(inventory.parts(address), inventory.each_edge.shards)
     with lifecycle.cleaned_up(lab_name()), confined_to(cores.others), ExitStack() as stack:
         lab = _bring_up(inventory, address, fleet_folder, out / f"{address}-{time.time_ns()}")
         plan, stop = lab.plan, Event()
+        load.save(lab.dir / "log")
         tables = Tables(inventory, address, plan)
         conditions = Conditions(avoided=[tap.name for tap in plan.taps])
         links.load(lab, conditions, tables.both(conditions))
@@ -197,6 +193,7 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
                     for node in nodes if node in plan.taps]
         threads += [Thread(target=routing.follow, args=(lab, address, tables, stop))
                     ] * (is_edge or bool(crowd_here))
+        threads += [Thread(target=crash.play, args=(lab, tables, load, stop))] * bool(load.crash)
         for thread in threads:
             thread.start()
             stack.callback(thread.join)

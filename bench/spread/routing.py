@@ -7,9 +7,8 @@ import time
 from contextlib import suppress
 from threading import Event
 
-from lab import links, station
+from lab import station
 from lab.plan import Host
-from lab.routes import Conditions
 from lab.runtime import Lab
 from bench.spread import clocks
 from bench.spread.inventory import Inventory
@@ -26,9 +25,11 @@ def announce(lab: Lab, inventory: Inventory, tap: Host, stop: Event) -> None:
     """From when the tap is first ready, for as long as its machine has power."""
     while not station.ready(lab, tap) and not stop.wait(_EVERY_SECONDS):
         pass
+    group = inventory.group_of(tap.name)
+    crowds = [crowd for crowd in inventory.crowds if inventory.group_of(crowd) == group]
     with socket.socket(type=socket.SOCK_DGRAM) as wire:
         while not stop.wait(_EVERY_SECONDS):
-            for edge in inventory.edges + inventory.crowds:
+            for edge in inventory.edges + crowds:
                 with suppress(OSError):
                     wire.sendto(f"{tap.name} {clocks.steady_ns()}".encode(),
                                 (inventory.addresses[edge], _PORT))
@@ -51,6 +52,5 @@ def follow(lab: Lab, address: str, tables: Tables, stop: Event) -> None:
             silent = [tap.name for tap in lab.plan.taps if now - heard[tap.name] > _HOLD_SECONDS]
             if silent != avoided:
                 avoided = silent
-                conditions = Conditions(avoided=avoided)
-                links.load(lab, conditions, tables.both(conditions))
+                tables.load(lab, avoided=avoided)
     (lab.dir / "log" / TAPS_BEHIND).write_text(json.dumps(behind))

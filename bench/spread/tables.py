@@ -1,11 +1,16 @@
 """One machine's share of the link simulators' tables. A link is simulated where it starts."""
 
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
 from bench import crowds
 from bench.crowds import Table
-from lab import wiring
+from lab import links, wiring
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Plan
 from lab.routes import Conditions
 from bench.spread.inventory import CROWD_PROCESSES, UDP_PORTS, Inventory
+from lab.runtime import Lab, locked
 from lab.wiring import BACKPLANE, INTERNET, Wiring, east_port, west_port
 
 
@@ -15,6 +20,12 @@ class Tables:
         self._nodes = {node.name for node in plan.nodes}
         self._from_nodes = self._routes_from_nodes()
         self._backplane = self._keep(wiring.backplane(plan, Conditions()), BACKPLANE, self._nodes)
+
+    def load(self, lab: Lab, **changes: Any) -> None:
+        """Changes those fields of the machine's conditions."""
+        with locked(lab.dir / "conditions.lock"):
+            conditions = replace(links.conditions(lab), **changes)
+            links.load(lab, conditions, self.both(conditions))
 
     def both(self, conditions: Conditions) -> tuple[Table, Table]:
         plan, tables = self._plan, [self._from_nodes]
@@ -27,9 +38,17 @@ class Tables:
                 from_origin.reach(plan.origin.name, relay, [TO_ORIGIN])
             tables.append(self._keep(from_origin.config(), INTERNET, hosts))
         for crowd in set(self._inventory.parts(self._address)) & set(self._inventory.crowds):
-            users = crowds.table(plan, conditions, self._inventory.users_of(crowd), CROWD_PROCESSES)
-            tables.append(self._keep(users, INTERNET, hosts))
-        return crowds.joined(*tables), self._backplane
+            tables.append(self._keep(self._of_crowd(crowd, conditions), INTERNET, hosts))
+
+        def powered(table: Table) -> Table:
+            return {**table, "routes": [route for route in table["routes"]
+                                        if route["from"] not in conditions.unplugged]}
+
+        return powered(crowds.joined(*tables)), powered(self._backplane)
+
+    def _of_crowd(self, crowd: str, conditions: Conditions) -> Table:
+        return crowds.table(self._plan, conditions, self._inventory.users_of(crowd),
+                            CROWD_PROCESSES, partial(self._inventory.route, crowd))
 
     def _port(self, port: str, part: str, fabric: str = INTERNET) -> str:
         there = self._inventory.addresses.get(part, self._address)
@@ -44,8 +63,8 @@ class Tables:
                   for route in table["routes"]
                   if host(route["from"]) in hosts and host(route["from"]) in self._plan.hosts
                   and route["to"] != self._plan.operator.name]
-        links = {name: table["links"][name] for route in routes for name in route["links"]}
-        return {**table, "links": links, "routes": routes}
+        used = {name: table["links"][name] for route in routes for name in route["links"]}
+        return {**table, "links": used, "routes": routes}
 
     def _routes_from_nodes(self) -> Table:
         """A packet that leaves a tap goes to its client's edge, whichever way it is bound."""
@@ -63,10 +82,8 @@ class Tables:
                                   decoy.ipv4 if client.ipv4 else decoy.ipv6)
             tables.append(self._leading_to(edge, table.config()))
         for crowd in self._inventory.crowds:
-            users = self._inventory.users_of(crowd)
-            if any(tap.name in taps for tap in plan.route_group(crowds.user(users[0]))):
-                own = self._keep(crowds.table(plan, Conditions(), users, CROWD_PROCESSES),
-                                 INTERNET, set(taps))
+            if self._inventory.group_of(crowd) in map(self._inventory.group_of, taps):
+                own = self._keep(self._of_crowd(crowd, Conditions()), INTERNET, set(taps))
                 tables.append(self._leading_to(crowd, own))
         for relay in (relay.name for relay in plan.relays if relay.name in plan.hosts):
             table = Wiring(plan)

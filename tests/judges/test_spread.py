@@ -1,14 +1,20 @@
 """What a run on several machines adds to the lab's plan and record."""
 
 import json
+from collections import Counter
 from ipaddress import ip_address, ip_network
 
+import pytest
+
 from bench import crowds
-from bench.spread import breakdown, clocks, inventory
+from bench.spread import breakdown, clocks, crash, inventory
 from bench.spread.inventory import Inventory
+from bench.spread.load import Load
 from bench.spread.losses import Losses
+from bench.spread.phases import Phases
 from bench.spread.tables import Tables
 from lab.backplane import Handoff, Kind, Step
+from lab.errors import LabError
 from lab.pcap import FlowKey
 from lab.plan import Options, Plan
 from lab.promises.history import History
@@ -124,8 +130,67 @@ def test_the_breakdown_counts_only_the_stretch_that_was_asked_for(tmp_path, caps
         "kind": kind, "page": 1, "start": start, "seconds": seconds, "bytes": 1, "error": "",
         "marks": [0.5, 0.75],
     }) + "\n" for kind, start, seconds in (("direct", 90, 1), ("page", 100, 9), ("page", 115, 3))))
-    breakdown.report(machines, tmp_path, 10, 20)
+    breakdown.report(machines, tmp_path, 110, 120)
     said = capsys.readouterr().out
     assert "| All that it names | 0.25; 0.25; 0.25; 0.25 | 2.25; 2.25; 2.25; 2.25 |" in said
     assert "| 1 of relay, origin | 30; 30; 30 |" in said
     assert "ms a page on relay, origin: relay 300\n" in said
+
+
+def paired_cells(folder, cells, relays, users=40):
+    (folder / "inventory").write_text("".join([
+        *(f"10.0.0.{i + 1} crowd{i} tap{i}\n" for i in range(cells)),
+        *(f"10.0.1.{i + 1} relay{i} origin{i}\n" for i in range(relays)), "10.0.2.1 edge0\n"]))
+    return inventory.read(folder / "inventory", Options(groups=cells // 2), users, split=0.25)
+
+
+def test_a_cell_keeps_to_its_own_tap_but_for_its_split_routes(tmp_path):
+    machines = paired_cells(tmp_path, cells=14, relays=1, users=400)
+    plan, users = Plan(machines.each_edge), machines.users_of("crowd9")
+    assert not {*users} & {*machines.users_of("crowd2")}
+
+    def ways(**conditions):
+        routes = (machines.route("crowd9", plan, Conditions(**conditions), crowds.user(each), decoy)
+                  for each in users for decoy in plan.decoys)
+        return Counter((*each.up, *each.down) for each in routes)
+
+    usual = ways()
+    assert usual.keys() == {("tap9", "tap9"), ("tap9", "tap2"), ("tap2", "tap9")}
+    assert 0.7 < usual["tap9", "tap9"] / usual.total() < 0.8
+    assert ways(avoided=["tap9"]).keys() == {("tap2", "tap2")}
+
+
+def test_a_group_with_too_few_addresses_is_refused(tmp_path):
+    with pytest.raises(LabError, match="has addresses for 936 users"):
+        paired_cells(tmp_path, cells=128, relays=1, users=500)
+
+
+def test_a_crash_takes_a_third_of_each_group_and_lets_nothing_out(tmp_path):
+    machines = paired_cells(tmp_path, cells=12, relays=18)
+    plan = Plan(machines.options("10.0.1.1"))
+    assert sorted(plan.relays.index(each) % 6 for each in crash.victims(plan)) == [*range(6)]
+    tables = Tables(machines, "10.0.1.1", plan)
+
+    def senders(**conditions):
+        return [{way["from"] for way in table["routes"]}
+                for table in tables.both(Conditions(**conditions))]
+
+    assert senders() == [{"relay0", "origin"}, {"relay0"}]
+    assert senders(unplugged=["relay0"]) == [{"origin"}, set()]
+
+
+def test_a_reloaded_page_has_failed_and_the_warm_up_does_not_count(tmp_path, capsys):
+    folder = tmp_path / "10.0.0.1-1"
+    folder.mkdir()
+    Load(100, 3, 10, [2, 6], [2], [0], []).save(folder)
+    (folder / "abroad.crowd0.log").write_text("".join(json.dumps({
+        "kind": kind, "page": 1, "start": start, "seconds": seconds, "bytes": 1, "error": "",
+        "tries": tries,
+    }) + "\n" for kind, start, seconds, tries in (
+        ("direct", 90, 0.5, 1), ("page", 95, 2, 3), ("page", 100.5, 1, 1), ("page", 101, 1, 1),
+        ("page", 101.5, 1, 1), ("page", 102, 2, 1), ("page", 102.5, 8, 2))))
+    judged = Phases(cells(tmp_path), tmp_path, [])
+    judged.print_tables()
+    assert "| 1 | 2.0 | 1.5 | 1.0; 2.00 | 8.0; 16.00 | 25.00% | 0 |" in capsys.readouterr().out
+    figures = {figure.name: figure.ours for figure in judged.figures()}
+    assert figures["failed page loads"] == figures["page loads with no record"] == 1
