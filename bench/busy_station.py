@@ -96,13 +96,15 @@ def running(args: Namespace, users: int) -> Iterator[Bed]:
         in_parallel(lambda node: station.wait_ready(lab, node), lab.plan.nodes)
         for core in own * (args.speed < 1):
             slow.enter_context(throttle.slowed(core, args.speed))
-        bed = Bed(lab, Crowd(lab), args, random.Random(args.seed), own)
+        bed = Bed(lab, Crowd(lab, patience=args.patience), args, random.Random(args.seed), own)
         bed.place_relays()
         yield bed
 
 
 def add_options(arguments: ArgumentParser, relays: int) -> None:
     arguments.add_argument("--relays", type=int, default=relays)
+    arguments.add_argument("--patience", type=float, default=crowds.PATIENCE_SECONDS,
+                           help="seconds after which a user gives a page up")
     arguments.add_argument("--speed", type=float, default=0,
                            help="gives each relay a core of its own, and this share of its time")
     arguments.add_argument("--backplane", type=float, default=0,

@@ -182,9 +182,10 @@ def read_loads(logs: Iterable[Path]) -> list[Load]:
 class Crowd:
     """Times are the calendar's."""
 
-    def __init__(self, lab: Lab, processes: int = PROCESSES, reloads: bool = False) -> None:
+    def __init__(self, lab: Lab, processes: int = PROCESSES, reloads: bool = False,
+                 patience: float = PATIENCE_SECONDS) -> None:
         """`processes` is that of the table. With `reloads`, users try a failed page again."""
-        self._flags = ["--reload"] * reloads
+        self._flags = ["--patience", str(patience)] + ["--reload"] * reloads
         self._lab, self._host = lab, lab.plan.abroad
         self._on_wire = [f"crowd{index}" for index in range(processes)]
         self._on_linux = [f"crowd-linux{index}"
@@ -206,7 +207,7 @@ class Crowd:
         lab.spawn(self._host, job, [
             "nice", BIN / "bench-crowd", "--orders", lab.dir / job, "--seed", lab.plan.seed,
             "--bundle", fleet.bundle_file(lab), "--origin", *lab.plan.origin.addresses,
-            "--patience", PATIENCE_SECONDS, *wire, *self._flags,
+            *wire, *self._flags,
             "--profiles", *fleet.fleet_file(lab).parent.glob("*.profile")])
 
     def restart(self) -> None:

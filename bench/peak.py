@@ -14,7 +14,6 @@ from dataclasses import dataclass
 from statistics import mean
 from typing import Callable, ContextManager, Iterator
 
-from bench import crowds
 from bench.busy_station import Bed, Relays, add_options, plain_percent, running
 from bench.crowds import Load
 from bench.report import Figure, parser, report
@@ -122,7 +121,7 @@ def _play(bed: Bed, fault: str) -> Round:
     played.relays.outcomes.clear()
     busiest = max(zip(played.relays.flows[-1], bed.lab.plan.relays), key=lambda each: each[0])[1]
     with FAULTS[fault](bed, busiest):
-        played.run_until(bed.args.seconds + crowds.PATIENCE_SECONDS)
+        played.run_until(bed.args.seconds + bed.args.patience)
     print(f"{fault}: handoffs {dict(+played.relays.outcomes)}", file=sys.stderr)
     return played
 

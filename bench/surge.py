@@ -1,7 +1,7 @@
 """What a station of real daemons carries when it has 3 and 10 times the users that fill it.
 
 Each user loads a page, reads it, and loads the next. One in eight only chats. A page that has not
-loaded within a minute has failed, and its user goes on to another.
+loaded within a minute is given up, and its user goes on to another.
 """
 
 import math
@@ -10,7 +10,6 @@ import time
 from collections import Counter
 from dataclasses import dataclass
 
-from bench import crowds
 from bench.busy_station import Bed, Relays, add_options, plain_percent, running
 from bench.crowds import Load
 from bench.report import Figure, parser, report
@@ -88,7 +87,7 @@ def _figures(load: float, surge: Surge, peak: float) -> list[Figure]:
         Figure(f"{title}: their median", quantile(loaded or [math.inf], 0.5), "s"),
         Figure(f"{title}: pages that ended in an error",
                sum(page.error not in ("", "timed out") for page in surge.pages)),
-        Figure(f"{title}: pages still loading after {crowds.PATIENCE_SECONDS} s",
+        Figure(f"{title}: pages still loading when given up",
                sum(page.error == "timed out" for page in surge.pages)),
         Figure(f"{title}: chats admitted, to all",
                len({line.page for line in surge.lines if not line.error}), "", surge.chatters),

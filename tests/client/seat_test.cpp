@@ -90,6 +90,47 @@ TEST_F(SeatTest, ANewChatGoesAheadOfAPageThatWaits) {
   EXPECT_TRUE(line_is_echoed(chat));
 }
 
+TEST_F(SeatTest, ConnectionsThatOpenTogetherWaitForTheTurnThoughEachHasAHostOfItsOwn) {
+  tell({Size::kInLine, 3min});
+  StreamId last = 0;
+  for (const char* host : {"a.example", "b.example", "c.example"}) {
+    last = client_.open({host, 443}, world_.now());
+  }
+  world_.run(15s);
+  EXPECT_FALSE(programs_[last].ready);
+  EXPECT_TRUE(line_is_echoed(chat_));
+  tell({Size::kTurn});
+  EXPECT_TRUE(world_.run(5s, [&] { return programs_[last].ready; }));
+}
+
+TEST_F(SeatTest, SoDoesTheFirstConnectionOfTheNextPage) {
+  const StreamId first = open_page();
+  ASSERT_TRUE(world_.run(1min, [&] { return programs_[first].heard.size() == kPage; }));
+  tell({Size::kInLine, 3min});
+  const StreamId next = open_page();
+  world_.run(15s);
+  EXPECT_FALSE(programs_[next].ready);
+  EXPECT_TRUE(line_is_echoed(chat_));
+}
+
+TEST_F(SeatTest, AConnectionThatOpenedWithAPageIsAChatOnceItIsTypedOn) {
+  tell({Size::kInLine, 3min});
+  StreamId last = 0;
+  for (int i = 0; i < 3; ++i) {
+    last = client_.open({"other.example", 443}, world_.now());
+  }
+  ASSERT_TRUE(world_.run(kLongestStall, [&] { return programs_[last].ready; }));
+  client_.write(last, Bytes(500), world_.now());
+  ASSERT_TRUE(world_.run(30s, [&] { return programs_[last].heard.size() == 500; }));
+  world_.run(5s);
+  for (int line = 0; line < 10; ++line) {
+    programs_[last].heard.clear();
+    client_.write(last, Bytes(800), world_.now());
+    world_.run(5s);
+    EXPECT_EQ(programs_[last].heard.size(), 800) << line;
+  }
+}
+
 TEST_F(SeatTest, APageStartsFewFlowsBeforeItsTurn) {
   int named = 0;
   const auto flows_beside_a_page_of = [&](int hosts) {

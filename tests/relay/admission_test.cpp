@@ -57,7 +57,7 @@ struct AdmissionTest : testing::Test {
 
 TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   expect_refusals_in_order(Outcome::kOverloaded, [&](double share) {
-    admission.set_busy(share);
+    admission.set_busy(std::cbrt(share));
     // Just under and over 4, 6 and 7 ms.
     const std::map<double, Duration> lags{{0.81, 0us},    {0.89, 3900us}, {0.91, 4100us},
                                           {0.94, 5900us}, {0.96, 6100us}, {0.99, 6900us},
@@ -142,6 +142,11 @@ TEST_F(AdmissionTest, AFullBackplaneIsPressureButNoLoadOfTheShard) {
   admission.set_full_of_chats(true);
   EXPECT_EQ(refusals(), Refusals{Outcome::kOverloaded});
   EXPECT_TRUE(admission.is_accepting(*settings));
+}
+
+TEST_F(AdmissionTest, AShardThatIsBusyWithHalfOfWhatFillsItHasRoomForOthersUsers) {
+  admission.set_busy(0.85);
+  EXPECT_LT(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded - 1);
 }
 
 TEST_F(AdmissionTest, AShardThatRationsForItsOwnLatenessIsCrowdedThoughItSeemsIdle) {

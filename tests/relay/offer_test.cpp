@@ -90,7 +90,7 @@ TEST_F(HandoffTest, RefusesARetiredStationKey) {
 }
 
 TEST_F(HandoffTest, ABusyShardTakesANewUserAndSaysThatItIsCrowded) {
-  rig.shard().set_busy(0.85);
+  rig.shard().set_busy(0.95);
   talk.hello();
   EXPECT_EQ(rig.stats().flows, 1);
   EXPECT_TRUE(rig.last_ping[1].accepting);

@@ -116,6 +116,20 @@ TEST_F(SeatsTest, OnlyThoseWithoutATurnLeaveAndOnlyFromALongLineForRoomElsewhere
   EXPECT_EQ(leavers(), 500 - seats.large());
 }
 
+TEST_F(SeatsTest, AUserWithNoStreamKeepsItsPlaceOnlyWhileItStaysInTouch) {
+  add_users(100);
+  run(1min, 50);
+  User& holds_back = users.emplace_back(seats);
+  User& has_left = users.emplace_back(seats);
+  holds_back.used = {.last_contact = now + 1h};
+  has_left.used = {.last_contact = now - kLongestDeafness};
+  seats.ask(holds_back, now);
+  seats.ask(has_left, now);
+  run(30s, 50);
+  EXPECT_EQ(holds_back.turns, 1);
+  EXPECT_EQ(has_left.turns, 0);
+}
+
 TEST_F(SeatsTest, TheWaitThatIsToldIsAboutRight) {
   add_users(500);
   run(90s, 50);

@@ -8,6 +8,31 @@ namespace {
 
 using tunnel::Ending;
 
+TEST_F(SessionTest, AUserWhoJoinsALongLineIsSentToRoomElsewhere) {
+  std::vector<std::shared_ptr<Session>> others;
+  for (; !context.seats.rations(); wait(10ms)) {
+    std::ignore = context.seats.review(1.2, now);
+  }
+  for (uint64_t user = 100; user < 105; ++user) {
+    context.seats.ask(*others.emplace_back(std::make_shared<Session>(context, user, secret, now)),
+                      now);
+  }
+  const auto is_sent_away = [&] {
+    EXPECT_TRUE(client->send_message(tunnel::MessageType::kWantTurn, {}));
+    exchange();
+    bool is_told = false;
+    while (const auto message = client->poll_message()) {
+      is_told |= message->type == tunnel::MessageType::kGoAway;
+    }
+    return is_told;
+  };
+  EXPECT_FALSE(is_sent_away());
+  EXPECT_EQ(context.seats.in_line(), 6);
+  context.seats.note_room_elsewhere(now);
+  EXPECT_TRUE(is_sent_away());
+  EXPECT_EQ(context.seats.in_line(), 5);
+}
+
 TEST_F(SessionTest, ARelayThatIsShortOfDescriptorsTakesNoNewUser) {
   context.admission.set_descriptors(20);
   for (int count = 0; count < 17; ++count) {

@@ -291,7 +291,7 @@ std::optional<Pick> meet(const goal::Room& wanted, const Decoys& decoys, const P
     const auto both = [&](const Card& card) {
       return met(card.forecast.up, wanted.up) + met(card.forecast.down, wanted.down);
     };
-    return typically(decoy, both) / prices.of(decoy);
+    return typically(decoy, both) / (prices.of(decoy) + wanted.flow_surcharge);
   });
 }
 

@@ -43,6 +43,8 @@ struct Room {
   float up = 0;
   float down = 0;
   Duration within{};
+  // As in Demand.
+  float flow_surcharge = 0;
 };
 
 // Let the relay be heard with no longer `silence`, for the fewest bytes a second. If that takes

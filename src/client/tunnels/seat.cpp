@@ -17,6 +17,12 @@ constexpr Duration kLongestPause = 2s;
 // In a turn a page takes a little longer, and far fewer flows. See journal/decisions/seats.md.
 constexpr float kTurnPatience = 3;
 constexpr float kTurnSurcharge = 3;
+// A page takes so many steps while it waits, so a longer line costs its relay no more. But servers
+// give up a handshake that stands still.
+constexpr int kStepsInLine = 3;
+constexpr Duration kLongestStepPause = 12s;
+// A crowded relay is better served by one visit that carries a handshake than by five light ones.
+constexpr float kFlowSurcharge = 120e3;
 // A turn that is overdue is asked about no more often.
 constexpr Duration kAskAgain = 10s;
 constexpr Duration kBeforeRelief = 15s;
@@ -79,7 +85,7 @@ Need Seat::relief(const tunnel::Tunnel& tunnel, const Forecast& supply, Decoys d
     return is_doubtful(*each, now) && (!may_try || each->is_down());
   });
   const float lack = static_cast<float>(tunnel.unsent_with_aside()) - total(supply.up);
-  return {goal::Room{.up = lack, .within = kLongestReliefPause}, std::move(decoys)};
+  return {goal::Room{.up = lack, .within = kLongestReliefPause, .flow_surcharge = kFlowSurcharge}, std::move(decoys)};
 }
 
 void Seat::note_relief(const std::optional<Pick>& pick, Instant now) {
@@ -93,16 +99,21 @@ Duration Seat::pause_after(float bytes) const {
 }
 
 goal::Room Seat::short_messages(const tunnel::Tunnel& tunnel, const Forecast& supply,
-                                Instant now) const {
+                                Errand errand, Instant last_flow, Instant now) const {
+  const bool may_step = errand == Errand::kPagesHandshake &&
+                        now >= last_flow + std::min(told_.wait / kStepsInLine, kLongestStepPause);
+  if (told_.size == Size::kInLine && errand != Errand::kMessage && !may_step) {
+    return {};
+  }
   const auto lack = [](uint64_t backlog, const Series& room) {
     return static_cast<float>(std::min(backlog, kShortMessage)) - total(room, kLineWait);
   };
   // The request for a turn, and the news of it, wait behind other control messages.
-  const bool is_unheard = told_.size == Size::kSmall && asked_ < now - kLineWait;
+  const bool is_unheard = told_.size == Size::kSmall && asked_ != kNever && (asked_ > last_flow || asked_ < now - kLineWait);
   const uint64_t up = is_unheard ? tunnel.unacknowledged(tunnel::kControlStream) : 0;
   const uint64_t down = std::max(tunnel.awaited(tunnel::kControlStream), kTickets) - kTickets;
   return {lack(tunnel.unsent() + up, supply.up),
-          lack(tunnel.awaited_by_streams() + down, supply.down), kLineWait};
+          lack(tunnel.awaited_by_streams() + down, supply.down), kLineWait, kFlowSurcharge};
 }
 
 }  // namespace refract::client

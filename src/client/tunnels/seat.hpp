@@ -9,6 +9,9 @@ namespace refract::client {
 // visits, and all else waits for a turn. So a crowded relay has no flow to refuse.
 class Seat {
  public:
+  // The most urgent of what a small seat's streams have to send or to hear.
+  enum class Errand : uint8_t { kNone, kPagesHandshake, kMessage };
+
   void hear(tunnel::Seat told, Instant now);
   // Asks for a turn if the tunnel has more to carry than a chat.
   void review(tunnel::Tunnel& tunnel, bool has_new_streams, Instant now);
@@ -24,7 +27,7 @@ class Seat {
   [[nodiscard]] bool holds(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const;
   // What the short messages that wait lack beyond `supply`.
   [[nodiscard]] goal::Room short_messages(const tunnel::Tunnel& tunnel, const Forecast& supply,
-                                          Instant now) const;
+                                          Errand errand, Instant last_flow, Instant now) const;
   // A program hears nothing while its upload waits. So once bytes have waited long, a visit now and
   // then is chosen for them alone, whether or not they are held for the turn.
   [[nodiscard]] bool owes_relief(Instant now) const;

@@ -1,5 +1,7 @@
 #include "client/tunnels/streams.hpp"
 
+#include <ranges>
+
 namespace refract::client {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr Duration kMoveAgain = 2min;
 constexpr Duration kLongestMove = 4s;
 // A stream that carries this much in kLongestStall, both ways together, is getting on.
 constexpr uint64_t kStride = 200'000;
+constexpr size_t kStreamsOfAChat = 2;
+// A program that acts so soon after a delivery answers that, and not its user.
+constexpr Duration kReaction = 300ms;
 // Of one association's datagrams.
 constexpr size_t kMostEarly = 16;
 constexpr size_t kMostArrived = 512;
@@ -25,8 +30,33 @@ StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
   }
+  guess_purpose_of_newest(now);
   wait(id);
   return id;
+}
+
+// A browser opens many streams at once, or in answer to a document, or soon after the last page.
+void Streams::guess_purpose_of_newest(Instant now) {
+  constexpr Duration kTogether = 1s;
+  Stream& newest = streams_.rbegin()->second;
+  auto together = streams_ | std::views::values | std::views::reverse |
+                  std::views::take(kStreamsOfAChat + 1) |
+                  std::views::take_while([&](auto& each) { return each.opened > now - kTogether; });
+  if (std::cmp_greater(std::ranges::distance(together), kStreamsOfAChat)) {
+    std::ranges::for_each(together, [](Stream& each) { each.purpose = Purpose::kPage; });
+  } else if (now < browses_until_ || delivered_to_page_ > now - kReaction) {
+    newest.purpose = Purpose::kPage;
+  }
+}
+
+void Streams::review_purpose(Stream& stream, Instant now) {
+  if (!stream.dials.at(0).session->seat.is_small()) {
+    stream.purpose = Purpose::kChat;
+    browses_until_ = std::max(browses_until_, stream.gets_on_until);
+  } else if (stream.purpose == Purpose::kUnknown && now < stream.deadline() &&
+             stream.has_document()) {
+    stream.purpose = Purpose::kPage;
+  }
 }
 
 void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant now) {
@@ -51,11 +81,10 @@ bool Streams::is_behind(const Session& session) const {
   return room_is_scarce_ && session.tunnel->short_streams_waiting() >= kMostUnsent;
 }
 
-// A chat needs a connection or two. A page's further ones wait here, where they take none of the
-// relay's memory, and no destination loses patience with them. But each is dialled while there is
+// A chat needs a connection or two. A page's wait here, where they take none of the relay's time or
+// memory, and no destination loses patience with them. But each is dialled while there is
 // still time for an answer.
 void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Instant now) {
-  constexpr size_t kStreamsOfAChat = 2;
   constexpr Duration kLongestHold = kLongestStall / 2;
   absl::btree_map<std::string_view, size_t> dialled;
   for (const auto& [within, id] : session->streams) {
@@ -69,7 +98,7 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
     } else if (keeps_up && session->tunnel->has_room() &&
-               (dialled[stream.destination.host]++ < kStreamsOfAChat ||
+               ((stream.purpose != Purpose::kPage && dialled[stream.destination.host]++ < kStreamsOfAChat) ||
                 now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);
@@ -157,6 +186,7 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
     }
     if (stream.ready) {
       tunnel::Tunnel& tunnel = stream.tunnel();
+      review_purpose(stream, now);
       const bool starves = now >= stream.gets_on_until && shortage.starves(tunnel, stream.id());
       tunnel.set_aside(stream.id(),
                        starves || stream.dials.at(0).session->seat.holds(tunnel, stream.id()));
@@ -259,6 +289,27 @@ bool Streams::any_talking(const Session* session) const {
   });
 }
 
+Seat::Errand Streams::errand(const Session& session) const {
+  using enum Seat::Errand;
+  const tunnel::Tunnel& tunnel = *session.tunnel;
+  Seat::Errand most = kNone;
+  for (const auto& [within, id] : session.streams) {
+    const Stream& stream = streams_.at(id);
+    const bool sends = tunnel.unacknowledged(within) > 0;
+    if (!stream.ready) {
+      return kMessage;
+    }
+    if (session.seat.holds(tunnel, within) || (!sends && tunnel.awaited(within) == 0)) {
+      continue;
+    }
+    if (stream.purpose != Purpose::kPage) {
+      return kMessage;
+    }
+    most = sends || !stream.has_document() ? kPagesHandshake : most;
+  }
+  return most;
+}
+
 Newcomers Streams::newcomers(const Session& session) const {
   Newcomers counts;
   for (const auto& [within, id] : session.streams) {
@@ -276,6 +327,9 @@ size_t Streams::writable(StreamId id) {
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
   Stream& stream = streams_.at(id);
+  if (stream.hello.is_answered && delivered_ < now - kReaction) {
+    stream.purpose = Purpose::kChat;
+  }
   stream.hello.bytes += stream.hello.is_answered ? 0 : bytes.size();
   stream.unanswered += bytes.size();
   stream.tunnel().write(stream.id(), bytes);
@@ -359,6 +413,10 @@ std::optional<tunnel::Datagram> Streams::poll_datagram(StreamId id) {
 void Streams::collect_events(Session& session, Instant now) {
   while (const auto event = session.tunnel->poll_event()) {
     const StreamId id = session.streams.at(event->stream);
+    delivered_ = now;
+    if (streams_.at(id).purpose == Purpose::kPage && session.tunnel->awaited(event->stream) == 0) {
+      delivered_to_page_ = now;
+    }
     if (!streams_.at(id).ready) {
       handle_answer(id, session, *event, now);
     } else {

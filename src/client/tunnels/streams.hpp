@@ -70,11 +70,22 @@ class Streams {
   [[nodiscard]] bool any_unanswered() const;
   // Whether one of that tunnel's has more to say or to hear. Null stands for those that wait.
   [[nodiscard]] bool any_talking(const Session* session) const;
+  [[nodiscard]] Seat::Errand errand(const Session& session) const;
   [[nodiscard]] Newcomers newcomers(const Session& session) const;
 
  private:
   // No more bytes than this are taken for a program's way to close, as in TLS.
   static constexpr uint64_t kGoodbye = 128;
+
+  // What a small seat takes a stream for. A page's handshakes and requests look like a chat's, so
+  // only their company can tell.
+  enum class Purpose : uint8_t {
+    kUnknown,
+    // It waits for the turn.
+    kPage,
+    // It has been typed on, or has had a large seat. Its short messages never wait.
+    kChat,
+  };
 
   struct Dial {
     std::shared_ptr<Session> session;
@@ -93,6 +104,7 @@ class Streams {
     bool waits = false;
     // A tunnel was there for it, so it waits for another as long as it would have for that.
     bool patient = false;
+    Purpose purpose = Purpose::kUnknown;
     bool ready = false;
     bool finished = false;
     Hello hello;
@@ -114,6 +126,11 @@ class Streams {
       return std::ranges::any_of(dials,
                                  [&](const Dial& dial) { return dial.session.get() == session; });
     }
+    // More than a handshake and a login has come, or is on its way.
+    [[nodiscard]] bool has_document() const {
+      constexpr uint64_t kLeast = 10'000;
+      return tunnel().carried(id()) + tunnel().awaited(id()) >= kLeast;
+    }
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
       return !destination.is_association() &&
@@ -121,6 +138,8 @@ class Streams {
     }
   };
 
+  void guess_purpose_of_newest(Instant now);
+  void review_purpose(Stream& stream, Instant now);
   [[nodiscard]] bool is_behind(const Session& session) const;
   void place_on_small_seat(const std::shared_ptr<Session>& session, Instant now);
   void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
@@ -140,6 +159,11 @@ class Streams {
   Instant moved_at_ = Instant::min();
   // The latest of any stream's, past ones too.
   Instant gets_on_until_{};
+  // When any stream last had something for its program, and when a page's had all that was due.
+  Instant delivered_ = Instant::min();
+  Instant delivered_to_page_ = Instant::min();
+  // The same as gets_on_until_, for strides on a large seat.
+  Instant browses_until_{};
   std::deque<Event> events_;
   StreamId next_ = 1;
   bool room_is_scarce_ = false;

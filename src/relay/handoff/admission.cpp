@@ -95,9 +95,11 @@ double Admission::descriptors(const Settings& settings, Held held) const {
   return part(held == Held::kNow ? stats_.streams : firm_streams_, settings.share(descriptors_));
 }
 
+// A shard with little to do wakes for each packet, so it is busy for 80% of its time at half of the
+// pages that fill it. The cube fits the measured curve: journal/decisions/waiting-pages.md.
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
-                  std::max({lag_ > kTolerableLag ? 1 : busy_, flows(settings), memory(settings),
+                  std::max({lag_ > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings), memory(settings),
                             descriptors(settings),
                             part(places_held(), settings.share(settings.self().max_tunnels))}));
 }

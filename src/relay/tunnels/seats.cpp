@@ -162,7 +162,7 @@ void Seats::end_turns(Instant now) {
 
 bool Seats::is_over(Holder& holder, Instant now) const {
   const Holder::Use use = holder.use();
-  const bool has_yet_to_hear = use.sent == holder.at_first_.sent && use.has_streams;
+  const bool has_yet_to_hear = use.sent == holder.at_first_.sent && use.may_wait(now);
   if (has_yet_to_hear || use.has_backlog ||
       carried(use) >= carried(holder.at_last_) + tunnel::Seat::kBulk) {
     holder.at_last_ = use;
@@ -179,7 +179,7 @@ void Seats::begin_turns(Duration elapsed, Instant now) {
   turns_due_ = std::min(turns_due_ + turns_in(elapsed), 1 + turns_in(kPollInterval));
   while (!line_.empty() && static_cast<double>(large_.size()) < spell_.count && turns_due_ >= 1) {
     Holder& first = *line_.front();
-    const bool still_waits = first.use().has_streams;
+    const bool still_waits = first.use().may_wait(now);
     turns_due_ -= still_waits ? 1 : 0;
     move(first, still_waits ? Size::kTurn : Size::kSmall, now);
     first.handle_seat(now);

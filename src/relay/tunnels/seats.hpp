@@ -4,6 +4,7 @@
 
 #include "relay/rate_limit.hpp"
 #include "tunnel/seat.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::relay {
 
@@ -29,6 +30,12 @@ class Seats {
       uint64_t received = 0;
       bool has_backlog = false;
       bool has_streams = false;
+      Instant last_contact = Instant::min();
+
+      // A client holds a page's streams back until its turn, and only stays in touch.
+      [[nodiscard]] bool may_wait(Instant now) const {
+        return has_streams || last_contact > now - kLongestDeafness;
+      }
     };
 
     explicit Holder(Seats& seats) : seats_(seats) {}

@@ -74,6 +74,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
 
 std::optional<Outcome> Session::admit_flow(bool is_spare, Instant now) {
   messenger_.note_flow();
+  leave_long_line(now);
   messenger_.tell_seat();
   if (is_surplus()) {
     return context_.admission.check_shortage(*context_.settings);
@@ -98,9 +99,21 @@ std::optional<Outcome> Session::admit_flow(bool is_spare, Instant now) {
                           : context_.admission.check_large_seat(*context_.settings);
 }
 
+// The streams that its client holds back go elsewhere. Those that are open keep their place.
+void Session::leave_long_line(Instant now) {
+  if (seat_size() == tunnel::Seat::Size::kInLine &&
+      context_.seats.is_better_off_elsewhere(*this, now)) {
+    send_away();
+    if (tunnel_->settled()) {
+      ++context_.stats.sent_away;
+      give_up_seat();
+    }
+  }
+}
+
 Seats::Holder::Use Session::use() const {
   return {tunnel_->counters().sent, tunnel_->counters().received,
-          !absence_ && tunnel_->unsent() >= tunnel::Seat::kBulk, !absence_ && !tunnel_->settled()};
+          !absence_ && tunnel_->unsent() >= tunnel::Seat::kBulk, !absence_ && !tunnel_->settled(), tunnel_->last_contact()};
 }
 
 // A client with no flow hears of its seat with its next one.
@@ -294,6 +307,8 @@ void Session::handle_messages(Instant now) {
     messenger_.answer(*message, now);
     if (message->type == tunnel::MessageType::kWantPlaces) {
       review_uploads(now);
+    } else if (message->type == tunnel::MessageType::kWantTurn) {
+      leave_long_line(now);
     }
   }
   wake_by(requests_.paid_until());

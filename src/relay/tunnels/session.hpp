@@ -75,6 +75,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   void review_uploads(Instant now);
   // Resets the oldest of `stalled_`, unless its destination has gone on reading after all.
   void drop_stalled_upload(Instant now);
+  void leave_long_line(Instant now);
   void take_place(Instant now);
   void update_gauges(Instant now);
   void review_absence(Instant now);
