@@ -45,6 +45,9 @@ class Logged(NamedTuple):
     start_ns: int
     outcome: str
     answered: bool
+    decoy: str = ""
+    visit: int = 0
+    profile: int = 0
 
 
 def client_flows(lab: Lab) -> dict[FlowKey, list[Logged]]:
@@ -58,7 +61,7 @@ def logged_flows(folder: Path) -> dict[FlowKey, list[Logged]]:
         for line in log.read_text().split("\n")[:-1]:
             row = json.loads(line)
             key = FlowKey(*(row[field] for field in FlowKey._fields))
-            flows[key].append(Logged(*(row[field] for field in Logged._fields)))
+            flows[key].append(Logged(**{name: row[name] for name in row.keys() & Logged._fields}))
     return flows
 
 

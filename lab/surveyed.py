@@ -18,7 +18,7 @@ from lab.traffic.sites import ALL, LASTING
 # Only the waits are shorter than the survey's defaults.
 _WAITS = ["--pause", 0.1, "--seconds", 1]
 # In seconds, as with the survey's default pause.
-_LONGEST_STAY = 300
+LONGEST_STAY = 300
 
 
 def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> None:
@@ -41,7 +41,7 @@ def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> 
         ctl("set", "station", "roots", "ca.pem")
         visits = ["--visits", options.visits] if options.visits else []
         # Each consent needs a survey of its own.
-        surveys = [[ALL[name].server_name, "--stay", _LONGEST_STAY,
+        surveys = [[ALL[name].server_name, "--stay", LONGEST_STAY,
                     *lasting.consent_of(name)] for name in names if name in LASTING]
         if pages := [ALL[name].server_name for name in names if name not in LASTING]:
             surveys.append([*pages])

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
-from lab import bystanders, hook, links, session, states, station, throttle, traffic
+from lab import bystanders, hook, links, session, states, station, surveyed, throttle, traffic
 from lab.network import DOMESTIC_NAME
 from lab.plan import Options, Plan
 from lab.promises import record, schedule, trial
@@ -46,8 +46,8 @@ class Run:
 
 
 def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = False,
-           varied: bool = False) -> Verdict:
-    verdict = trial.run(lab, faults, seconds=seconds, bypass=bypass, settle=_SETTLE_SECONDS,
+           varied: bool = False, settle: float = _SETTLE_SECONDS) -> Verdict:
+    verdict = trial.run(lab, faults, seconds=seconds, bypass=bypass, settle=settle,
                         traced=True, varied=varied)
     clients = {client.name: client for client in lab.plan.clients}
 
@@ -82,6 +82,12 @@ def _recovering(draw: Draw, load: Load, lab: Lab, seconds: float) -> Verdict:
                         has_room=bool(faults))
     verdict.counts["faults"] = len(faults)
     return verdict
+
+
+def _lasting(lab: Lab, seconds: float) -> Verdict:
+    """The record goes on until the longest visits have ended."""
+    faults = schedule.lone_crashes(lab.plan, lab.plan.seed, seconds)
+    return _under(faults, lab, settle=_SETTLE_SECONDS + surveyed.LONGEST_STAY)
 
 
 def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
@@ -210,6 +216,10 @@ PARTS = {
     "queues": Part(_overlapping, 100, replace(_LAB, relays=4, queue_ms=10)),
     "bundles": Part(_overlapping, 100, replace(_LAB, relays=4, bundle=4, untapped=1)),
     ROUTED: Part(_routed, 240, replace(_ROUTED, warden="drains")),
+    # Only the readers' site has brief visits, so long connections meet every crash.
+    "lasting": Part(_lasting, 100, Options(
+        taps=4, relays=3, routes="split", lasting=True,
+        decoys=("desktop", "chat", "dashboard", "radio", "drop", "postgres"))),
 }
 _SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
             "stalls", "pages_before_dip", "pages_after_dip",

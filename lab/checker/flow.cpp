@@ -160,9 +160,13 @@ void Flow::client_sent(const Packet& packet) {
   if (packet.has(kAck) && server_base_) {
     server_acknowledged_ = std::max(server_acknowledged_, distance(*server_base_, packet.ack));
     history_.forget_before(server_acknowledged_ - kKeptAfterAcknowledged);
+    if (!handshake_ && !packet.payload.empty() && server_acknowledged_ > 1) {
+      handshake_ = server_acknowledged_;
+    }
   }
   // Bytes that got this far were not lost, so if they come again the server was slow to answer.
   const int64_t start = distance(client_base_, packet.seq);
+  client_sent_ = std::max<int64_t>(client_sent_, start + packet.length());
   const int64_t answered = heard ? distance(client_base_, heard->ack) : 0;
   if (packet.length() > 0 && start >= answered && !client_unacknowledged_.insert(start).second) {
     note("client_timeout", packet.time);
@@ -286,10 +290,19 @@ void Flow::check_headers(const Packet& packet) {
 void Flow::check_silence(Time now) {
   const std::optional<Packet>& heard = headers_.last();
   const auto has = [this](const char* event) { return events_.contains(event); };
-  if (heard && now - heard->time > kLongestPause &&
-      std::ranges::none_of(std::array{"stalled", "server_fin", "server_rst", "client_rst"}, has)) {
+  if (!heard || now - heard->time <= kLongestPause ||
+      std::ranges::any_of(std::array{"server_fin", "server_rst", "client_rst"}, has)) {
+    return;
+  }
+  if (!has("stalled")) {
     note("stalled", heard->time);
   }
+  if (silences_.empty() || silences_.back().since != heard->time) {
+    silences_.push_back({heard->time, now, server_sent_ - handshake_.value_or(0),
+                         server_acknowledged_ >= server_sent_ &&
+                             distance(client_base_, heard->ack) >= client_sent_});
+  }
+  silences_.back().until = now;
 }
 
 void Flow::check_unanswered(Time now) {
@@ -318,6 +331,10 @@ nlohmann::json Flow::finish(Time now) {
       note(event, time);
     }
   }
+  nlohmann::json silences = nlohmann::json::array();
+  for (const auto& [since, until, offset, settled] : silences_) {
+    silences.push_back({since, until, offset, settled});
+  }
   return {{"client_ip", client_.address_text()},
           {"client_port", client_.port},
           {"decoy_ip", decoy_.address_text()},
@@ -335,6 +352,7 @@ nlohmann::json Flow::finish(Time now) {
           {"last_spoken_ns", headers_.last() ? headers_.last()->time : 0},
           {"quickest_ack_ns", quickest_ack_},
           {"quickest_reset_ns", quickest_reset_},
+          {"silences", silences},
           {"events", events_},
           {"trail", trail_.lines()}};
 }

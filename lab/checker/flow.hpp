@@ -71,6 +71,16 @@ class Flow {
   nlohmann::json finish(Time now);
 
  private:
+  // Of the server, for long, in an open flow.
+  struct Silence {
+    Time since = 0;
+    Time until = 0;
+    // The server's bytes since the handshake.
+    int64_t offset = 0;
+    // Neither side had a byte unacknowledged when it had lasted that long.
+    bool settled = false;
+  };
+
   void client_sent(const Packet& packet);
   void client_hears(const Packet& packet, std::optional<Time> left_decoy);
   void check_packet(const Packet& packet, int64_t start);
@@ -100,6 +110,10 @@ class Flow {
   int64_t server_sent_ = 0;
   int64_t server_acknowledged_ = 0;
   std::optional<int64_t> handoff_;
+  // What the client's first bytes after its hello acknowledged.
+  std::optional<int64_t> handshake_;
+  int64_t client_sent_ = 0;
+  std::vector<Silence> silences_;
   bool may_be_on_detour_ = true;
   ServerHeaders headers_;
   Answers answers_;

@@ -9,12 +9,13 @@ from lab.promises.closes import Closes
 from lab.promises.history import NEVER, SECOND, History, closed, first, key_of
 from lab.promises.judge_orphans import judge_deposed, judge_orphan
 from lab.promises.judge_packets import count_marks_of_loss, tells
+from lab.promises.pauses import Script, Silence, first_stall
 from lab.promises.record import Record, Row
 from lab.promises.verdict import Verdict
 
-# An open flow that has been silent for this long is hung. No visit pauses for so long.
+# An open flow that has been silent for this long is hung. The record outlasts all visits.
 HUNG = 15 * SECOND
-# Nor does one pause for longer than this, so a later fault is not why it fell silent.
+# A fault that comes later than this is not why a flow fell silent.
 _LONGEST_PAUSE = 12 * SECOND
 # By then a client has tried often enough for a tap to find that nobody serves its flow.
 _LONGEST_UNANSWERED = 7 * SECOND
@@ -51,6 +52,20 @@ def gap_was_mended(flow: Row) -> bool:
     """The missing bytes came later, or the flow was aborted for want of them."""
     return bool(flow["server_acknowledged"] >= flow["handoff_offset"]
                 or first(flow, "server_rst", "client_rst") != NEVER)
+
+
+def _without_own_pauses(flow: Row, script: Script, is_relays: bool) -> Row:
+    silences = [Silence(*each) for each in flow["silences"]]
+    stall, events = first_stall(silences, script, is_relays), dict(flow["events"])
+    if stall:
+        return {**flow, "events": events | {"stalled": [stall.since_ns]}}
+    del events["stalled"]
+    last = silences[-1]
+    if not script.server_closes_first and first(flow, "client_gave_up") <= last.until_ns:
+        del events["client_gave_up"]
+    timed_out = script.server_closes_first and first(flow, "server_alert", "server_fin") == (
+        last.until_ns)
+    return {**flow, "events": events, "timed_out": timed_out}
 
 
 class FlowJudge:
@@ -187,8 +202,10 @@ class FlowJudge:
         self._verdict.counts["fallbacks"] += 1
         self._count_outcome("fallbacks", flow)
         client_closed = first(flow, "client_alert", "client_fin", "client_rst")
+        # Unless the recorded visitor, too, left that to the decoy's idle timer.
+        closes = ("server_rst", "decoy_reset", *["server_fin"] * (not flow.get("timed_out")))
         if (not answered or "forged_to_decoy" in flow["events"]
-                or first(flow, "server_fin", "server_rst", "decoy_reset") < client_closed
+                or first(flow, *closes) < client_closed
                 or self._is_hung(flow)):
             self._verdict.note("died_offline" if "forged_to_decoy" not in flow["events"]
                                and "decoy_reset" not in flow["events"]
@@ -236,6 +253,9 @@ class FlowJudge:
             return
         handoff = self._handoff(flow)
         logged = labels.find(self._record.proxy_flows, key_of(flow), flow["start_ns"])
+        if logged and (script := self._record.scripts.get(logged)):
+            flow = _without_own_pauses(flow, script, "taken_over" in flow["events"])
+            self._verdict.counts["flows_with_own_pauses"] += "stalled" not in flow["events"]
         if handoff and 1 in handoff.owners and not self._grant_died_unused(flow, handoff):
             self._judge_owned(flow, handoff)
         elif self._hears_bypassed_relay(flow):

@@ -16,7 +16,7 @@ from lab.backplane import Handoff
 from lab.errors import LabError
 from lab.pcap import FlowKey
 from lab.plan import EAST, Host, Plan
-from lab.promises import calls, streams
+from lab.promises import calls, pauses, streams
 from lab.promises.proxy import DIRECT, Via
 from lab.promises.schedule import Fault
 from lab.routes import Conditions
@@ -59,6 +59,7 @@ class Record:
     datagrams: list[Row] = field(default_factory=list)  # those that reached the origin
     due_service: list[str] = field(default_factory=list)  # clients that only a fault may refuse
     taken_back: list[hook.TakenBack] = field(default_factory=list)
+    scripts: dict[labels.Logged, pauses.Script] = field(default_factory=dict)  # of silent flows
 
 
 @dataclass(frozen=True)
@@ -161,14 +162,18 @@ def collect(lab: Lab, faults: list[Fault]) -> Record:
     if totals.get("missed", 1):
         raise LabError(f"the checker could not keep up, so it cannot judge: {totals}")
     handoffs = backplane.read(lab.plan, lab.dir / "log")
+    logged = labels.client_flows(lab)
+    silent = (labels.find(logged, FlowKey(*map(flow.__getitem__, FlowKey._fields)),
+                          flow["start_ns"]) for flow in flows if flow["silences"])
     return Record(
         lab.plan, flows, totals, {(each.flow, each.client_isn): each for each in handoffs},
-        labels.client_flows(lab),
+        logged,
         {client.name: rows(lab.log(client, STREAMS)) for client in lab.plan.clients},
         rows(lab.log(lab.plan.origin, STREAMS)), faults, links.history(lab),
         domestic=rows(lab.log(lab.plan.censor, STREAMS)),
         calls={client.name: rows(lab.log(client, CALLS)) for client in lab.plan.clients},
         datagrams=rows(lab.log(lab.plan.origin, CALLS)), taken_back=hook.taken_back(lab),
+        scripts=pauses.scripts(lab, filter(None, silent)),
     )
 
 

@@ -1,6 +1,7 @@
 // Prints real visits and drawn ones as lines of JSON, for lab/classifier/offline.py to compare.
 
 #include <chrono>
+#include <iostream>
 #include <set>
 
 #include "cover/dealer.hpp"
@@ -14,6 +15,7 @@
 #include "io/system/program.hpp"
 #include "io/system/yardstick.hpp"
 #include "lines.hpp"
+#include "pauses.hpp"
 
 namespace refract::cover {
 namespace {
@@ -135,6 +137,8 @@ void vouch(const Options& options) {
   io::write_file(options.file, as_text(profile.store()));
 }
 
+void pauses(const Options& options) { print_pauses(read_profile(options.file, options), std::cin); }
+
 void remix(const Options& options) {
   Profile profile = read_profile(options.file, options);
   if (options.starter) {
@@ -224,6 +228,10 @@ int main(int argc, char** argv) {
   command = add("vouch", "Marks a profile as probed", cover::vouch);
   command->add_option("file", options.file)->required();
   command->add_option("--counted", options.counted, "And gives it the counts of this one");
+
+  add("pauses", "The long pauses of each visit \"ID SEED\" of the input", cover::pauses)
+      ->add_option("file", options.file)
+      ->required();
 
   CLI::App* remix = add("remix", "Visits drawn from a profile", cover::remix);
   CLI::App* shares = add("shares", "Visits from the shares of a pool's batches", cover::shares);

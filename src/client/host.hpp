@@ -52,8 +52,9 @@ struct FlowReport {
   Outcome outcome = Outcome::kFailed;
   // A successor finished it.
   bool orphaned = false;
-  // The seed of its visit.
+  // The seed of its visit, and the id of the profile that draws it.
   uint64_t visit = 0;
+  uint32_t profile = 0;
 };
 
 // What the client asks of the machine that it runs on. None of these may call back into it.

@@ -376,6 +376,29 @@ TEST_F(WatcherTest, AFlowThatStallsAndThenClosesHasStalled) {
   EXPECT_THAT(events(), UnorderedElementsAre("stalled", "server_fin"));
 }
 
+TEST_F(WatcherTest, EachLongSilenceIsListedWithItsPlaceAndWhetherAByteWasOwed) {
+  Packet finished = up(1, "F");
+  finished.ack = kServerBase + 6;
+  carry_up(finished);
+  for (const uint32_t offset : {6, 10, 14}) {
+    Packet push = down(offset, "push");
+    push.ack = 2;
+    carry_down(push);
+    Packet acknowledgement = up(2, "");
+    acknowledgement.ack = kServerBase + 10;
+    carry_up(acknowledgement);
+    now_ += 30 * kSecond;
+  }
+  events();
+  const nlohmann::json& silences = reports_[0]["silences"];
+  ASSERT_EQ(silences.size(), 2U);
+  EXPECT_NEAR(silences[0][1].get<double>() - silences[0][0].get<double>(), 30.0 * kSecond, 1000);
+  EXPECT_EQ(std::pair(silences[0][2], silences[0][3]),
+            std::pair(nlohmann::json(4), nlohmann::json(true)));
+  EXPECT_EQ(std::pair(silences[1][2], silences[1][3]),
+            std::pair(nlohmann::json(8), nlohmann::json(false)));
+}
+
 TEST_F(WatcherTest, TriesThatDrawNothingForLongAreListed) {
   for (const uint32_t offset : {1, 2, 3}) {
     now_ += 8 * kSecond;

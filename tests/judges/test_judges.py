@@ -13,6 +13,7 @@ from lab.plan import Options, Plan
 from lab.promises import trace
 from lab.promises.judge_flows import judge_flows
 from lab.promises.judge_streams import judge_streams
+from lab.promises.pauses import Script
 from lab.promises.record import Record, Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
@@ -472,3 +473,32 @@ def test_a_parting_excuses_only_the_death_of_that_relays_flows(relay: str, secon
     up = route(PLAN, Conditions(), PLAN.clients[0], PLAN.decoys[0]).up[0]
     fault = Fault(0, "part", up, start_ns=12 * S, end_ns=(12 + seconds) * S, peer=relay)
     assert flow_violations("owned", {"taken_over": [11 * S]}, faults=[fault]) == expected
+
+
+IDLED = {"stalled": [12 * S], "server_fin": [87 * S], "client_fin": [88 * S]}
+LEFT = {"stalled": [12 * S], "client_gave_up": [87 * S], "client_fin": [87 * S],
+        "server_fin": [88 * S]}
+PAUSE = [12 * S, 87 * S, 9000, True]
+
+
+@pytest.mark.parametrize("kind, events, silences, script, expected", [
+    ("owned", IDLED, [PAUSE], Script([(9100, 75 * S)], True), []),
+    ("owned", LEFT, [PAUSE], Script([(9000, 75 * S)], False), []),
+    ("owned", LEFT, [PAUSE], Script([(9000, 75 * S)], True), [DIED]),
+    ("owned", IDLED, [PAUSE], Script([], True), [DIED]),
+    ("owned", IDLED, [PAUSE], Script([(9000, 60 * S)], True), [DIED]),
+    ("owned", IDLED, [PAUSE], Script([(9600, 75 * S)], True), [DIED]),
+    ("owned", IDLED, [[*PAUSE[:3], False]], Script([(9000, 75 * S)], True), [DIED]),
+    ("owned", IDLED, [PAUSE, [87 * S, 120 * S, 9000, True]], Script([(9000, 75 * S)], True),
+     [DIED]),
+    ("owned", {"stalled": [12 * S]}, [PAUSE], Script([(9000, 75 * S)], True), [DIED]),
+    ("refused", IDLED, [PAUSE], Script([(20_000, 75 * S)], True), []),
+    ("refused", IDLED, [PAUSE], Script([(20_000, 75 * S)], False), ["broken_fallback"]),
+    ("refused", IDLED, [PAUSE], Script([(20_000, 30 * S)], True), ["broken_fallback"]),
+])
+def test_only_its_own_script_excuses_a_long_silence(kind: str, events: Row, silences: list[Any],
+                                                    script: Script, expected: list[str]) -> None:
+    logged = Logged(10 * S, "", True)
+    flow = facts(events | ({"taken_over": [11 * S]} if kind == "owned" else {}), silences=silences)
+    verdict = judged(kind, [flow], proxy_flows={KEY: [logged]}, scripts={logged: script})
+    assert list(verdict.violations) == expected

@@ -572,9 +572,9 @@ void Flow::end(bool reset, Instant now) {
   lane_.detach();
   const bool fell_back = visitor_ && visitor_->fell_back();
   const Outcome unproved = fell_back ? Outcome::kFallback : Outcome::kFailed;
-  context_.host.close(
-      socket_, reset,
-      {decoy_->name(), proved_ ? Outcome::kRefracted : unproved, orphaned_, card_.seed.bits});
+  context_.host.close(socket_, reset,
+                      {decoy_->name(), proved_ ? Outcome::kRefracted : unproved, orphaned_,
+                       card_.seed.bits, card_.profile->id});
 }
 
 cover::PerSide<size_t> Flow::position() const {

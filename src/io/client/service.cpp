@@ -48,7 +48,8 @@ nlohmann::ordered_json flow_line(const DecoySocket& socket, const client::FlowRe
           {"outcome", report.outcome == client::Outcome::kRefracted ? "refracted" : "fallback"},
           {"answered", report.outcome != client::Outcome::kFailed},
           {"orphaned", report.orphaned},
-          {"visit", report.visit}};
+          {"visit", report.visit},
+          {"profile", report.profile}};
 }
 
 Duration clock_offset() { return wall_now().time_since_epoch() - now().time_since_epoch(); }
