@@ -43,7 +43,7 @@ class Http1Writer final : public RequestWriter {
     out_.bytes(as_bytes(kHeadEnd));
   }
 
-  void write_body(const Part& part) override { write_noise(part.size); }
+  void write_body(const Part& part) override { write_payload(part); }
   [[nodiscard]] size_t payload_of(const Part& part) const override { return part.size; }
 };
 

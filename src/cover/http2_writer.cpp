@@ -152,7 +152,7 @@ class Http2Writer final : public RequestWriter {
                   static_cast<uint8_t>(last ? NGHTTP2_FLAG_END_STREAM : 0), stream_of(part)}
           .write(out_);
     }
-    write_noise(size);
+    write_payload(part);
     credit_[stream_of(part)] -= static_cast<int64_t>(size);
     credit_[0] -= static_cast<int64_t>(size);
   }

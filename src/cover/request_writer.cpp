@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 
 #include <utility>
 
@@ -24,6 +25,20 @@ size_t rank_of(std::string_view field) {
     return absl::EqualsIgnoreCase({field.data(), field.size()}, name);
   };
   return std::ranges::find_if(kPublicFields, is_it) - kPublicFields.begin();
+}
+
+// What comes before a multipart body's first boundary is ignored (RFC 2046, section 5.1.1). So
+// noise and then this is a form with one empty field. Without it a server may wait for a boundary
+// for ever.
+std::string form_ending(std::span<const RequestWriter::Field> fields) {
+  for (auto [name, value] : fields) {
+    if (absl::EqualsIgnoreCase({name.data(), name.size()}, "content-type") &&
+        cut(value, "boundary=").starts_with("multipart/") && !value.empty()) {
+      return fmt::format(
+          "\r\n--{0}\r\nContent-Disposition: form-data; name=\"a\"\r\n\r\n\r\n--{0}--\r\n", value);
+    }
+  }
+  return "";
 }
 
 }  // namespace
@@ -58,13 +73,17 @@ RequestWriter::RequestWriter(const Profile& profile, const Visit& visit, crypto:
 }
 
 Visitor::Content RequestWriter::write(size_t step) {
-  size_t noise = 0;
   size_t requests = 0;
   for (const Part& part : parts_of(step)) {
-    noise = part.kind == Part::Kind::kBody ? payload_of(part) : 0;
+    noise_ = 0;
     requests += part.last && part.kind >= Part::Kind::kHead ? 1 : 0;
     if (part.kind == Part::Kind::kHead) {
-      write_head(part, request_of(part));
+      const Request request = request_of(part);
+      write_head(part, request);
+      if (std::string ending = form_ending(request.fields);
+          !ending.empty() && request.body_size >= ending.size()) {
+        forms_[part.request] = {*request.body_size, std::move(ending)};
+      }
       offered_ = true;
     } else if (part.kind == Part::Kind::kBody) {
       write_body(part);
@@ -75,7 +94,23 @@ Visitor::Content RequestWriter::write(size_t step) {
     }
   }
   return {std::exchange(out_, {}).take(), std::exchange(offer_at_, {}),
-          std::exchange(cookie_size_, 0), noise, requests};
+          std::exchange(cookie_size_, 0), std::exchange(noise_, 0), requests};
+}
+
+void RequestWriter::write_payload(const Part& part) {
+  const MutableBytes payload = out_.reserve(payload_of(part));
+  random_.fill(payload);
+  noise_ = payload.size();
+  if (const auto found = forms_.find(part.request); found != forms_.end()) {
+    auto& [left, ending] = found->second;
+    left -= std::min<uint64_t>(left, payload.size());
+    if (left < ending.size()) {
+      const size_t due = ending.size() - left;
+      std::ranges::copy(as_bytes(ending).first(due), payload.last(due).begin());
+      ending.erase(0, due);
+      noise_ = 0;
+    }
+  }
 }
 
 std::span<const Part> RequestWriter::parts_of(size_t step) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "cover/profile.hpp"
@@ -91,7 +92,8 @@ class RequestWriter {
   // A cookie of `size` characters, at least cookie_minimum().
   void write_cookie(size_t size, const Request& request);
   [[nodiscard]] static size_t cookie_minimum(const Request& request);
-  void write_noise(size_t size) { random_.fill(out_.reserve(size)); }
+  // A body part's payload: noise, and in a form's last bytes what makes that a form.
+  void write_payload(const Part& part);
   [[nodiscard]] std::span<const Part> parts_of(size_t step) const;
 
   const Profile& profile_;
@@ -100,6 +102,12 @@ class RequestWriter {
   Writer out_;
 
  private:
+  // Of a request with a multipart body.
+  struct Form {
+    uint64_t left = 0;
+    std::string ending;
+  };
+
   static std::unique_ptr<RequestWriter> http1(const Profile&, const Visit&, crypto::Random&);
   static std::unique_ptr<RequestWriter> http2(const Profile&, const Visit&, crypto::Random&);
 
@@ -116,6 +124,9 @@ class RequestWriter {
   bool offered_ = false;
   std::optional<size_t> offer_at_;
   size_t cookie_size_ = 0;
+  // So many of the last bytes in `out_` are noise.
+  size_t noise_ = 0;
+  std::map<uint32_t, Form> forms_;
 };
 
 }  // namespace refract::cover
