@@ -111,6 +111,20 @@ TEST_F(WithBusySockets, ACallRidesOnFewOfThem) {
   EXPECT_GE(in_time(down_), 0.99 * 3000);
 }
 
+// Each visit has room both ways at two instants, as a page and its files do.
+struct WithBriefVisits : CallTest {
+  WithBriefVisits()
+      : CallTest({}, {site({.upload = 1500, .download = 2000, .calls = 3, .pause = {1000, 2000}}),
+                      site({.host = "files.example", .download = 400'000})}) {}
+};
+
+TEST_F(WithBriefVisits, ACallStartsEachJustInTime) {
+  EXPECT_LT(talk(30s), 30 * 10);
+  run(1s);
+  EXPECT_GE(in_time(up_), 0.99 * 1500);
+  EXPECT_GE(in_time(down_), 0.99 * 1500);
+}
+
 struct DownloadsOnly : CallTest {
   DownloadsOnly() : CallTest({}, {sites()[kFiles], site({.download = 3000, .calls = 20})}) {}
 };

@@ -10,13 +10,14 @@ constexpr uint64_t kLeastRun = 20;
 constexpr uint64_t kMostOfABurst = 10;
 constexpr Duration kBurst = 200ms;
 constexpr Duration kMemory = kLongestSilence + 450ms;
+// Fewer will do in two bursts on end, so that a call need not lose its first half second.
+constexpr uint64_t kLeastDenseRun = 12;
 // It has stopped after a pause of this length.
 constexpr Duration kPause = 1s;
 
 // Records are not evenly long, so room is planned for this many times a call's bytes.
 constexpr float kHeadroom = 1.5F;
-// In bytes a second. A faster run is bought this one's room. One visit shortens its waiting so
-// little that it would otherwise be bought less.
+// In bytes a second. A faster run is bought this one's room.
 constexpr float kFastestCall = 125'000;
 constexpr Duration kCallStagger = 40ms;
 
@@ -47,10 +48,12 @@ bool CallPlanner::Meter::observe(const tunnel::DatagramTraffic& traffic, Instant
 
 bool CallPlanner::Meter::is_steady(Instant now) const {
   uint64_t count = 0;
+  uint64_t dense = 0;
   for (const Burst& burst : bursts_) {
     count += std::min(burst.count, kMostOfABurst);
+    dense += burst.began > now - 2 * kBurst ? std::min(burst.count, kMostOfABurst) : 0;
   }
-  return count >= kLeastRun && now < bursts_.back().began + kPause;
+  return (count >= kLeastRun || dense >= kLeastDenseRun) && now < bursts_.back().began + kPause;
 }
 
 // The highest of any span up to now, so that a call which has just begun counts in full.

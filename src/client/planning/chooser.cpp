@@ -26,11 +26,9 @@ constexpr Duration kReliefSpan = ExpectedWait::kSpan;
 // A visit that sends no more the other way in that time may start though the link is full there.
 constexpr float kLightLoad = 36e3;
 
-// A visit is started for a call if each of its megabytes saves this much waiting, counted as
-// seconds of delay times the seconds for which that lasts. See journal/decisions/datagrams.md.
-constexpr float kCallThrift = 0.015F;
-// A visit is judged by this much of its start. Later gaps are left to later visits.
-constexpr Duration kOutlook = 500ms;
+// A visit is started for a call once a datagram would otherwise have waited for this many seconds
+// when that visit brings room. See journal/decisions/datagrams.md.
+constexpr float kCallWait = 0.08F;
 
 float chance_of_takeover(const Decoy& decoy) {
   const float win_rate = decoy.standing().win_rate;
@@ -161,14 +159,24 @@ std::optional<Pick> relieve(Series Forecast::* way, float backlog, Series Foreca
   });
 }
 
-// The waiting of a steady `rate` of bytes, in the unit of kCallThrift.
-float waiting(const Series& room, float rate, float backlog, float until) {
-  float sum = 0;
-  for (size_t bin = 0; rate > 0 && bin < kBins && start_of(bin) < until; ++bin) {
-    backlog = std::max(backlog + rate * width_of(bin) - room[bin], 0.0F);
-    sum += backlog / rate * std::min(width_of(bin), until - start_of(bin));
+// What is left of a backlog, which grows by `rate`, after so many seconds.
+float backlog_after(float seconds, float backlog, float rate, const Series& room) {
+  for (size_t bin = 0; bin < kBins && start_of(bin) < seconds; ++bin) {
+    const float more = rate * std::min(width_of(bin), seconds - start_of(bin));
+    backlog = std::max(backlog + more - room[bin], 0.0F);
   }
-  return sum;
+  return backlog;
+}
+
+// The mean seconds until a new visit has brought room for `bytes` that way, or half of all that it
+// has.
+float lead_time(const Deck& deck, Series Forecast::* way, float bytes) {
+  const float helpful =
+      deck.mean([&](const Card& card) { return total(card.forecast.*way) > 0 ? 1.0F : 0; });
+  return deck.mean([&](const Card& card) {
+    const Series& room = card.forecast.*way;
+    return time_for(room, std::min(bytes, total(room) / 2), 0);
+  }) / helpful;
 }
 
 // What the start of a decoy's visit costs a call, which is likely to go on for a minute. A socket
@@ -245,21 +253,16 @@ std::optional<Pick> meet(const goal::Carry& carry, const Decoys& decoys, Prices 
 }
 
 std::optional<Pick> meet(const goal::Call& call, const Decoys& decoys, const Prices& prices) {
-  const auto pick = best_decoy(decoys, [&](const Decoy& each) { return evenness(each, prices); });
-  if (!pick) {
-    return std::nullopt;
-  }
-  const float until = ratio(2 * pick->decoy->round_trip() + kOutlook, 1s);
-  const auto both_ways = [&](const Forecast& room) {
-    return waiting(room.up, call.up, call.backlog, until) + waiting(room.down, call.down, 0, until);
+  auto pick = best_decoy(decoys, [&](const Decoy& each) { return evenness(each, prices); });
+  const auto lacks = [&](Series Forecast::* way, float rate, float backlog) {
+    const float tolerated = rate * kCallWait;
+    const float lead = lead_time(pick->decoy->deck(), way, tolerated);
+    return backlog_after(lead, backlog, rate, call.supply.*way) > tolerated;
   };
-  const float saving = both_ways(call.supply) - pick->decoy->deck().mean([&](const Card& card) {
-    Forecast with = call.supply;
-    with.add(card.forecast);
-    return both_ways(with);
-  });
-  return saving > kCallThrift * price_for_call(*pick->decoy, prices) / kMegabyte ? pick
-                                                                                 : std::nullopt;
+  return pick && (lacks(&Forecast::up, call.up, call.backlog) ||
+                  lacks(&Forecast::down, call.down, 0))
+             ? pick
+             : std::nullopt;
 }
 
 // These flows are few, and are paid for by the hour, so only their bytes count.
