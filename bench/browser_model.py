@@ -20,7 +20,7 @@ _TOLERANCE = 0.1
 def _tasks(args: Namespace, way: str, browser: str, link: str, sites: list[Trace]) -> list[Line]:
     """Beside a record, all users have its lab's distances. Otherwise each has a lab of its own."""
     options = replace(ways.WAYS[way], seed=args.seed, links=(link,))
-    is_ours = way in ways.STATIONS
+    is_ours = way in ways.OURS
     options = options if is_ours else replace(ways.STATIONS["five"], seed=args.seed, links=(link,))
     users = model.users(options, args.rounds * args.users, profiles.learned(lab_name(), options))
     tours = benchmark.deal(sites, link, args.users)

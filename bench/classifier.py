@@ -57,6 +57,8 @@ def arguments() -> argparse.Namespace:
                          " the build that is judged --against gets none")
     options.add_argument("--surveyed", action="store_true",
                          help="real sites, with a survey's profiles and readers of their pages")
+    options.add_argument("--lasting", action="store_true",
+                         help="with --surveyed: --decoys may name radio, dashboard and video")
     options.add_argument("--bursts", action="store_true",
                          help="ordinary visits start in bursts, as a page's connections do")
     options.add_argument("--first-minute", action="store_true",
@@ -101,6 +103,8 @@ def arguments() -> argparse.Namespace:
         options.error("--against goes with neither --profiles nor --with")
     if args.surveyed and (args.profiles or args.budget or args.persona != "chromium"):
         options.error("--surveyed goes with none of --profiles, --budget and --persona")
+    if args.lasting and not args.surveyed:
+        options.error("--lasting goes with --surveyed")
     if args.bursts and args.budget:
         options.error("--bursts does not go with --budget, whose visits repeat the proxy's starts")
     args.clients = args.clients or CLIENTS[args.persona] // (2 if args.quick or args.against else 1)
@@ -119,7 +123,8 @@ def lab_options(args: argparse.Namespace) -> Options:
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
                    queue_ms=args.queue_ms, sawtooth=args.sawtooth, bundle=args.bundle,
                    untapped=args.untapped, surveyed=args.surveyed, bursts=args.bursts,
-                   persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()))
+                   lasting=args.lasting, persona=args.persona, apart=True,
+                   client_flags=tuple(args.client_flags.split()))
 
 
 def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:

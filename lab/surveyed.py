@@ -58,8 +58,12 @@ def profiles(lab_name: str, options: Options) -> dict[str, Path]:
     folder = CACHE / f"surveyed-{options.visits}"
     with locked(folder.with_suffix(".lock")):
         if names := [name for name in options.decoys
-                     if name not in _listed(folder) and not ALL[name].embedded]:
+                     if name not in _listed(folder) and not ALL[name].embedded
+                     and not (folder / f"{name}.surveyed").exists()]:
             _survey(f"{lab_name[:32]}-survey", options, names, folder)
+            # One that was refused would be again, in a lab that takes a minute to start.
+            for name in LASTING.keys() & names:
+                (folder / f"{name}.surveyed").touch()
         listed = _listed(folder)
     # A lasting site that the survey cannot use is up all the same, and the station goes without it.
     if missing := [name for name in options.decoys if name not in {*listed, *LASTING}]:

@@ -24,7 +24,7 @@ _CORES_PER_WAY = 8
 _READING_SECONDS = 5, 10
 # A page takes so long on the poor link that it gets only the first third of the sites.
 _SHARE_OF_SITES = {"good": 1, "poor": 1 / 3}
-_MOST_MEDIAN_RATIO = {"five": 2.7, "surveyed": 3}
+_MOST_MEDIAN_RATIO = {"five": 2.7, "surveyed": 3, "lasting": 2.5}
 _MOST_P99_RATIO = 3
 # A host that withholds this share of the cores spoils a load's time. Such loads count all the same.
 _STARVED = 0.25
@@ -35,7 +35,8 @@ def add_choices(parser: ArgumentParser) -> None:
     group = parser.add_argument_group("real browsers")
     for flag, choices in (("--browsers", [*BROWSERS]), ("--links", [*NAMED_LINKS]),
                           ("--ways", [*ways.WAYS])):
-        group.add_argument(flag, nargs="+", choices=choices, default=choices)
+        group.add_argument(flag, nargs="+", choices=choices,
+                           default=[each for each in choices if each != "lasting"])
     group.add_argument("--held-out", action="store_const", dest="part", const="held-out",
                        default="tuning", help="load the third that nothing may be tuned on")
     group.add_argument("--users", type=int, default=4, help="for each browser, link and way")
@@ -76,14 +77,14 @@ def _figures(way: str, link: str, ours: list[Line], direct: list[Line]) -> list[
         return Figure(name, mine, "s", theirs if direct else None,
                       ratio_at_most=most if judged else None)
 
-    judged = way in ways.STATIONS and link == "good" and bool(direct)
+    judged = way in ways.OURS and link == "good" and bool(direct)
     return [
         timed("median", 0.5, _MOST_MEDIAN_RATIO.get(way), False, True),
         timed("median, cold", 0.5, None, False), timed("median, cached", 0.5, None, True),
         timed("p99", 0.99, _MOST_P99_RATIO, False, True),
         Figure("wire a page", mean(ours, "wire") / 1e6, "MB",
                mean(direct, "wire") / 1e6 if direct else None),
-        *[Figure("flows a page", mean(ours, "flows"))] * (way in ways.STATIONS),
+        *[Figure("flows a page", mean(ours, "flows"))] * (way in ways.OURS),
         Figure("failed", sum(not line["ok"] for line in ours), f"of {len(ours)}",
                sum(not line["ok"] for line in direct), at_most=0)]
 
@@ -125,7 +126,7 @@ def measure(args: Namespace) -> list[Figure]:
     tours = _tours(args, sites)
     labs = {way: ways.options(way, args.seed, tours, args.client_flags.split())
             for way in args.ways}
-    for way in labs.keys() & ways.STATIONS:
+    for way in labs.keys() & ways.OURS:
         profiles.learned(lab_name(), labs[way])
     with tempfile.TemporaryDirectory() as folder:
         origin.write(Path(folder), sites, args.seed)

@@ -19,7 +19,8 @@ from lab.wiring import INTERNET
 
 _BARE = Options(product=False, decoys=("news",))
 STATIONS = {"five": Options(persona="chromium", visits=120), "surveyed": Options(surveyed=True)}
-WAYS = {**STATIONS, "direct": _BARE, "shadowsocks": _BARE}
+OURS = {**STATIONS, "lasting": Options(lasting=True)}
+WAYS = {**OURS, "direct": _BARE, "shadowsocks": _BARE}
 _USERS_PER_CORE = 2
 _SECONDS_BETWEEN_STARTS = 1.5
 _SHADOWSOCKS_PORT = 8388
@@ -60,8 +61,8 @@ def measure(way: str, wanted: Options, folder: Path, tours: Sequence[Tour]) -> L
 
         origin.serve(lab, folder, list({site.name: site for tour in tours
                                         for site in tour.sites}.values()))
-        with nullcontext() if way in STATIONS else censor.lifted(lab):
-            if way in STATIONS:
+        with nullcontext() if way in OURS else censor.lifted(lab):
+            if way in OURS:
                 in_parallel(lambda client: _settle(lab, client), lab.plan.clients)
             elif way == "shadowsocks":
                 _start_shadowsocks(lab)
