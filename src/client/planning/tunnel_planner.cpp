@@ -286,7 +286,8 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
                                    : turn.decoys);
   }
   if (session.seat.is_small()) {
-    const goal::Room lack = session.seat.short_messages(*session.tunnel, turn.supply.room, parts_.streams.errand(session), last_started_, now);
+    const goal::Room lack = session.seat.short_messages(
+        *session.tunnel, turn.supply.room, parts_.streams.errand(session), last_started_, now);
     // Its flows are too few to spend on decoys that have only ever failed.
     Decoys likely = turn.decoys;
     std::erase_if(likely, [](const auto& each) { return each->only_failed(); });

@@ -85,7 +85,8 @@ Need Seat::relief(const tunnel::Tunnel& tunnel, const Forecast& supply, Decoys d
     return is_doubtful(*each, now) && (!may_try || each->is_down());
   });
   const float lack = static_cast<float>(tunnel.unsent_with_aside()) - total(supply.up);
-  return {goal::Room{.up = lack, .within = kLongestReliefPause, .flow_surcharge = kFlowSurcharge}, std::move(decoys)};
+  return {goal::Room{.up = lack, .within = kLongestReliefPause, .flow_surcharge = kFlowSurcharge},
+          std::move(decoys)};
 }
 
 void Seat::note_relief(const std::optional<Pick>& pick, Instant now) {
@@ -98,8 +99,8 @@ Duration Seat::pause_after(float bytes) const {
   return is_small() ? std::clamp(earned_in, tunnel::Seat::kFlowGap, kLongestPause) : 0s;
 }
 
-goal::Room Seat::short_messages(const tunnel::Tunnel& tunnel, const Forecast& supply,
-                                Errand errand, Instant last_flow, Instant now) const {
+goal::Room Seat::short_messages(const tunnel::Tunnel& tunnel, const Forecast& supply, Errand errand,
+                                Instant last_flow, Instant now) const {
   const bool may_step = errand == Errand::kPagesHandshake &&
                         now >= last_flow + std::min(told_.wait / kStepsInLine, kLongestStepPause);
   if (told_.size == Size::kInLine && errand != Errand::kMessage && !may_step) {
@@ -109,7 +110,8 @@ goal::Room Seat::short_messages(const tunnel::Tunnel& tunnel, const Forecast& su
     return static_cast<float>(std::min(backlog, kShortMessage)) - total(room, kLineWait);
   };
   // The request for a turn, and the news of it, wait behind other control messages.
-  const bool is_unheard = told_.size == Size::kSmall && asked_ != kNever && (asked_ > last_flow || asked_ < now - kLineWait);
+  const bool is_unheard = told_.size == Size::kSmall && asked_ != kNever &&
+                          (asked_ > last_flow || asked_ < now - kLineWait);
   const uint64_t up = is_unheard ? tunnel.unacknowledged(tunnel::kControlStream) : 0;
   const uint64_t down = std::max(tunnel.awaited(tunnel::kControlStream), kTickets) - kTickets;
   return {lack(tunnel.unsent() + up, supply.up),

@@ -98,7 +98,8 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
     } else if (keeps_up && session->tunnel->has_room() &&
-               ((stream.purpose != Purpose::kPage && dialled[stream.destination.host]++ < kStreamsOfAChat) ||
+               ((stream.purpose != Purpose::kPage &&
+                 dialled[stream.destination.host]++ < kStreamsOfAChat) ||
                 now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);

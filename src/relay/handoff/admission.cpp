@@ -99,8 +99,8 @@ double Admission::descriptors(const Settings& settings, Held held) const {
 // pages that fill it. The cube fits the measured curve: journal/decisions/waiting-pages.md.
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
-                  std::max({lag_ > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings), memory(settings),
-                            descriptors(settings),
+                  std::max({lag_ > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings),
+                            memory(settings), descriptors(settings),
                             part(places_held(), settings.share(settings.self().max_tunnels))}));
 }
 

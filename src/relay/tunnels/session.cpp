@@ -113,7 +113,8 @@ void Session::leave_long_line(Instant now) {
 
 Seats::Holder::Use Session::use() const {
   return {tunnel_->counters().sent, tunnel_->counters().received,
-          !absence_ && tunnel_->unsent() >= tunnel::Seat::kBulk, !absence_ && !tunnel_->settled(), tunnel_->last_contact()};
+          !absence_ && tunnel_->unsent() >= tunnel::Seat::kBulk, !absence_ && !tunnel_->settled(),
+          tunnel_->last_contact()};
 }
 
 // A client with no flow hears of its seat with its next one.
