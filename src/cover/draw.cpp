@@ -19,6 +19,10 @@ constexpr Duration kLongestFlight = 250ms;
 constexpr int kTries = 8;
 // No further scene is added to a visit this long.
 constexpr size_t kMaxSteps = 1 << 16;
+// One in so many of a server's gaps follows its present load, for this long. A real server's
+// reactions are that much like its handshake (journal/decisions/present-load.md).
+constexpr int kGapsPerLoadedOne = 4;
+constexpr Duration kLifeOfALoad = 3s;
 // Where a seed has the number of the recording that it deals, from 1.
 constexpr int kDealtAt = 45;
 static_assert(uint64_t{Seed::kMostDealt + 1} << kDealtAt == uint64_t{1} << Seed::kReceptionAt);
@@ -40,8 +44,9 @@ bool finishes_last_call(const Scene& scene) {
 // Only integers go into a draw, so that every machine gets the same one.
 class Composer {
  public:
-  Composer(const Profile& profile, Seed seed)
+  Composer(const Profile& profile, Seed seed, std::optional<uint16_t> load = std::nullopt)
       : profile_(profile),
+        load_(load),
         dealt_(dealt_by(profile, seed)),
         random_(
             (profile.receptions.empty() ? seed : seed.with_reception(0)).with_round_trip({}).bits),
@@ -333,8 +338,11 @@ class Composer {
         step.after_peer = beat.after_peer == 0 ? 0 : base[peer] + beat.after_peer;
         step.after_own = beat.after_own == 0 ? 0 : base[side] + beat.after_own;
       }
+      std::optional<uint16_t> short_rank;
       if (!beat.joined) {
-        set_gaps(step, pause ? *pause : Pause{beat.gap, rank_in(beat.band)});
+        const Pause drawn = pause ? *pause : Pause{beat.gap, rank_in(beat.band)};
+        set_gaps(step, drawn);
+        short_rank = pause || beat.band == 0 ? std::nullopt : std::optional(drawn.rank);
       }
       pause.reset();
 
@@ -342,6 +350,11 @@ class Composer {
           step.after_peer == 0 ? Duration{} : time_of(peer, step.after_peer) + one_way_;
       step.nominal =
           std::max(step.due(arrival, time_of(side, step.after_own)), time_of(side, behind[side]));
+      // After the nominal time, which orders the steps, and with no further dice.
+      if (load_ && side == Side::kServer && short_rank && *short_rank % kGapsPerLoadedOne == 0 &&
+          step.nominal < kLifeOfALoad) {
+        set_gaps(step, {beat.gap, *load_});
+      }
       if (beat.dated && side == Side::kServer) {
         dated_.emplace_back(step.nominal, end().server);
       }
@@ -418,6 +431,7 @@ class Composer {
   }
 
   const Profile& profile_;
+  std::optional<uint16_t> load_;
   const Recording* dealt_;
   crypto::Random random_;
   Duration one_way_;
@@ -480,8 +494,8 @@ const Recording* dealt_by(const Profile& profile, Seed seed) {
 
 bool opens_socket(const Profile& profile, Seed seed) { return kind_of(profile, seed).socket; }
 
-Visit draw(const Profile& profile, Seed seed) {
-  Visit visit = Composer(profile, seed).compose();
+Visit draw(const Profile& profile, Seed seed, std::optional<uint16_t> load) {
+  Visit visit = Composer(profile, seed, load).compose();
   if (seed.reception() > 0 && seed.reception() <= profile.receptions.size() &&
       profile.protocol_of(visit.socket) == profile.protocol) {
     recut(visit, profile.receptions[seed.reception() - 1]);

@@ -49,7 +49,11 @@ bool opens_socket(const Profile& profile, Seed seed);
 // A new visit, the same on every machine. In a remix one recording gives the number of scenes, the
 // pauses and the ending; each scene comes from another. Free sizes and gaps are always drawn
 // afresh.
-Visit draw(const Profile& profile, Seed seed);
+//
+// A server's short gap is work and a wait for a core, and its rank in its distribution says how
+// long that wait was. `load` is such a rank that the real server has just shown. Some of its gaps
+// then take that in place of the recorded one. Nothing else changes, so a client need not know it.
+Visit draw(const Profile& profile, Seed seed, std::optional<uint16_t> load = std::nullopt);
 
 // The recording whose first scene opens that visit.
 const Recording& opening_of(const Profile& profile, Seed seed);

@@ -74,14 +74,18 @@ void Pace::apply(Visit& visit, crypto::Random& random) const {
   }
 }
 
-uint16_t OwnTimes::rank_of(Flight flight, Duration taken, crypto::Random& random) {
+uint16_t RecentTimes::rank_of(Duration taken, uint16_t dice) {
   constexpr size_t kRemembered = 32;
-  std::vector<Duration>& latest = latest_.at(static_cast<size_t>(flight));
-  latest.resize(std::min(latest.size(), kRemembered - 1));
-  latest.insert(latest.begin(), taken);
-  const size_t quicker = std::ranges::count_if(latest, [&](Duration each) { return each < taken; });
-  const size_t equal = std::ranges::count(latest, taken);
-  return ((quicker << 16) + equal * any_rank(random)) / latest.size();
+  latest_.resize(std::min(latest_.size(), kRemembered - 1));
+  latest_.insert(latest_.begin(), taken);
+  const size_t quicker =
+      std::ranges::count_if(latest_, [&](Duration each) { return each < taken; });
+  const size_t equal = std::ranges::count(latest_, taken);
+  return ((quicker << 16) + equal * dice) / latest_.size();
+}
+
+uint16_t OwnTimes::rank_of(Flight flight, Duration taken, crypto::Random& random) {
+  return flights_.at(static_cast<size_t>(flight)).rank_of(taken, any_rank(random));
 }
 
 }  // namespace refract::cover

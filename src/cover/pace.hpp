@@ -39,6 +39,16 @@ class Pace {
   Quantiles waits_;
 };
 
+// Where a time stands among the last few of its kind.
+class RecentTimes {
+ public:
+  // Adds it. Even dice give even ranks, however many times are equal.
+  uint16_t rank_of(Duration taken, uint16_t dice);
+
+ private:
+  std::vector<Duration> latest_;
+};
+
 // A flight cannot leave before our own work on it is done, and the longer of that time and a drawn
 // gap would be longer than either. So the gap is drawn at the rank that our time has among the last
 // ones: a flight that has been held up plays one that was.
@@ -47,7 +57,7 @@ class OwnTimes {
   uint16_t rank_of(Flight flight, Duration taken, crypto::Random& random);
 
  private:
-  std::array<std::vector<Duration>, kFlights> latest_;
+  std::array<RecentTimes, kFlights> flights_;
 };
 
 }  // namespace refract::cover

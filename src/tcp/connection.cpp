@@ -18,7 +18,8 @@ Connection::Connection(Follower&& follower, const Habits& habits, const Distance
        std::span(follower.trace_.from_client).subspan(replica_.client_sightings)) {
     backlog_.push_back(seen);
   }
-  hold_answers(follower.trace_.from_client[replica_.client_sightings - 1].at - distance.met_up);
+  const Sighting& replayed = follower.trace_.from_client[replica_.client_sightings - 1];
+  hold_answers(replayed.at - replayed.queued);
   start_with(follower.decoy_bytes());
   socket().speak(*this);
 }
@@ -194,7 +195,7 @@ void Connection::run_until(Instant limit) {
     if (next == read) {
       socket().read();
     } else if (next == next_backlog()) {
-      hold_answers(next - distance_.met_up);
+      hold_answers(next - backlog_.front().queued);
       socket().handle_segment(backlog_.pop_front());
     } else if (next == call) {
       do_call();

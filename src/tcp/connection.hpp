@@ -102,6 +102,7 @@ class Connection final : private Socket::Output {
   [[nodiscard]] std::optional<Seq> client_end() const;
 
   [[nodiscard]] const Distance& distance() const { return distance_; }
+  void allow_round_trip(Duration trip) { distance_.allow(trip); }
   // When a packet that passed the up tap at `at` reaches the stack, at the latest.
   Instant latest_arrival(Instant at) {
     return at + distance_.jitter +

@@ -25,6 +25,21 @@ struct Distance {
   // From a packet's passing the up tap to the soonest that its answer passes the gate.
   [[nodiscard]] Duration round_trip() const { return delay + to_gate + least_queue; }
 
+  [[nodiscard]] bool is_queued() const { return met_up + met_back > 0ns; }
+
+  // The flow's path has proved to be no longer than this, so the rest was a queue's.
+  void allow(Duration trip) {
+    least_queue -= std::min(round_trip() - std::min(trip, round_trip()), least_queue);
+  }
+
+  // Of a packet that passes the up tap at `at`. What the two queues lack of `least_queue` is added
+  // here, where timestamps do not show it.
+  Duration wait_up_at(Instant at, crypto::Random& random) {
+    const Duration wait = up.wait_at(at, random);
+    return wait >= least_queue ? wait
+                               : std::max(wait, least_queue - back.wait_at(at + wait, random));
+  }
+
   Duration draw_jitter(crypto::Random& random) const { return up_to(jitter, random); }
   Duration draw_jitter_back(crypto::Random& random) const {
     return supplied / 2 + up_to(jitter - supplied, random);

@@ -127,11 +127,14 @@ std::optional<Follower::ShownMss> Follower::shown_mss() const {
   return shown.first == 0 ? std::nullopt : std::optional(shown);
 }
 
-void Trace::add_jitter(const Distance& distance, uint64_t seed) {
+void Trace::add_jitter(Distance& distance, uint64_t seed) {
   crypto::Random random(seed);
   Instant latest = Instant::min();
   for (Sighting& seen : from_client) {
-    seen.at = latest = std::max(latest, seen.at + distance.met_up + distance.draw_jitter(random));
+    // The rest of its flight may come after the takeover, so it meets the queue that those will.
+    const bool is_ours_to_answer = seen.at > from_decoy.back().at;
+    seen.queued = is_ours_to_answer ? distance.wait_up_at(seen.at, random) : distance.met_up;
+    seen.at = latest = std::max(latest, seen.at + seen.queued + distance.draw_jitter(random));
   }
 }
 

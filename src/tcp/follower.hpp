@@ -15,6 +15,8 @@ struct Sighting {
   Header header;
   uint32_t length = 0;
   Instant at;
+  // How much of `at` is a played queue's: see Trace::add_jitter().
+  Duration queued{};
 
   [[nodiscard]] Seq end() const {
     return header.seq + length + header.has(kSyn) + header.has(kFin);
@@ -56,8 +58,9 @@ struct Trace {
   void add(const Segment& segment, Instant at);
   // Whether its data may die on the way to the decoy, though the SYN did not.
   [[nodiscard]] bool may_expire(const Sighting& clients) const;
-  // Gives each of the client's segments the jitter of its way to the decoy: the same for one seed.
-  void add_jitter(const Distance& distance, uint64_t seed);
+  // Gives each of the client's segments the jitter and the queue of its way to the decoy: the same
+  // for one seed. The queues of `distance` move on to the last segment.
+  void add_jitter(Distance& distance, uint64_t seed);
 };
 
 // Listens to a connection between a client and the real decoy, until a Connection takes it over.
@@ -99,7 +102,7 @@ class Follower {
   void expect_mtu_probing() { trace_.probes_mtu = true; }
 
   // Before a takeover, so that the trace and the Connection agree on when the server got a segment.
-  void add_jitter(const Distance& distance, uint64_t seed) { trace_.add_jitter(distance, seed); }
+  void add_jitter(Distance& distance, uint64_t seed) { trace_.add_jitter(distance, seed); }
 
   // Draws the phase that the Connection's clock will have, with its turn close to `near`.
   Instant settle_clock(const Distance& distance, uint64_t seed, Instant near);

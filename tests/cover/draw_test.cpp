@@ -51,6 +51,43 @@ RC_GTEST_PROP(Draw, TheRoundTripChangesNoSize, (uint64_t bits, uint8_t milliseco
   RC_ASSERT(sizes(near, Side::kServer) == sizes(far, Side::kServer));
 }
 
+RC_GTEST_PROP(Draw, TheServersLoadChangesOnlyItsGaps, (uint64_t bits, uint16_t load)) {
+  const Visit plain = draw(busy_profile(), {bits});
+  Visit loaded = draw(busy_profile(), {bits}, load);
+  RC_ASSERT(loaded.steps.server.size() == plain.steps.server.size());
+  for (size_t i = 0; i < plain.steps.server.size(); ++i) {
+    loaded.steps.server[i].gap = plain.steps.server[i].gap;
+    loaded.steps.server[i].busy_gap = plain.steps.server[i].busy_gap;
+  }
+  RC_ASSERT(loaded == plain);
+}
+
+TEST(Draw, ABusierServerIsSlowerAndAllLoadsTogetherAreAsRecorded) {
+  Profile profile = busy_profile();
+  std::ranges::fill(profile.gaps, Quantiles{{0, 1000}});
+  crypto::Random random(1);
+  for (Recording& recording : profile.recordings) {
+    for (Scene& scene : recording.scenes.client) {
+      for (Beat& beat : scene.beats) {
+        beat.band = 1 + random.below(Beat::kBands);
+      }
+    }
+  }
+  const auto total = [&](auto load) {
+    Duration sum{};
+    for (uint64_t bits = 0; bits < 200; ++bits) {
+      for (const Step& step : draw(profile, {bits << 9}, load()).steps.server) {
+        sum += step.gap;
+      }
+    }
+    return sum / 1.0ms;
+  };
+  const double recorded = total([] { return std::nullopt; });
+  EXPECT_LT(total([] { return 0; }), 0.9 * recorded);
+  EXPECT_GT(total([] { return UINT16_MAX; }), 1.1 * recorded);
+  EXPECT_NEAR(total([&] { return any_rank(random); }) / recorded, 1, 0.04);
+}
+
 // Client, relay and successor may run different builds. If this fails, raise the format's version.
 TEST(Draw, IsTheSameEverywhere) {
   const Visit visit = draw(busy_profile(), {0x0123456789abcdef});

@@ -30,10 +30,10 @@ class CalibrationTest : public testing::Test {
     return low + Duration(random.below((high - low).count()));
   }
 
-  [[nodiscard]] Duration played(Duration recorded) const {
+  [[nodiscard]] Duration played(Duration recorded, bool is_queued = false) const {
     cover::Visit visit;
     visit.steps.server.push_back({.after_peer = 1, .gap = recorded});
-    return calibration.applied_to(visit).steps.server.front().gap;
+    return calibration.applied_to(visit, is_queued).steps.server.front().gap;
   }
 
   crypto::Random random{1};
@@ -42,6 +42,23 @@ class CalibrationTest : public testing::Test {
  private:
   Instant now_;
 };
+
+TEST_F(CalibrationTest, AHandshakeShowsTheDecoysLoadAmongItsOwnKind) {
+  const auto load = [&](Duration work, bool resumed, uint32_t acked_first = 517) {
+    const Instant acked{1s};
+    return calibration.load_in(
+        {.from_decoy = {{{.ack = {acked_first}}, 0, acked}, {{.ack = {517}}, 1000, acked + work}}},
+        resumed, 0);
+  };
+  for (int i = 0; i < 40; ++i) {
+    load(even(800us, 1200us), false);
+    load(even(200us, 400us), true);
+  }
+  EXPECT_EQ(load(600us, false), 0);
+  EXPECT_GT(load(600us, true), UINT16_MAX * 9 / 10);
+  // The rest of the hello may have met a queue.
+  EXPECT_EQ(load(5ms, false, 100), std::nullopt);
+}
 
 TEST_F(CalibrationTest, FindsHowFarHandshakesMislead) {
   run(kRelease, [] { return -40us; }, [&] { return calibration.offset(); });
@@ -60,6 +77,13 @@ TEST_F(CalibrationTest, FollowsADecoyThatGrowsSlowerAndQuickerAgain) {
   EXPECT_NEAR(played(3ms) / 1.0ms, 9, 1);
   run(kAnswer, recorded, own, 15min);
   EXPECT_NEAR(played(3ms) / 1.0ms, 3, 0.2);
+}
+
+TEST_F(CalibrationTest, BehindAQueueAnswersFollowTheGapsBetweenWrites) {
+  const Draw recorded = [&] { return even(300us, 900us); };
+  run(kSequel, [&] { return 2 * recorded(); }, [&] { return played(recorded(), true); });
+  EXPECT_NEAR(played(600us, true) / 1.0us, 1200, 150);
+  EXPECT_EQ(played(600us), 600us);
 }
 
 TEST_F(CalibrationTest, FollowsItWithinOneReport) {

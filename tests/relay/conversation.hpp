@@ -180,6 +180,7 @@ class Conversation {
         from == kClient ? flow.key.client : flow.key.decoy,
         from == kClient ? flow.key.decoy : flow.key.client,
         payload};
+    segment.timestamps = timestamps;
     segment.dont_fragment = from == kClient ? client_sets_df : decoy_sets_df;
     if (segment.has(tcp::kSyn)) {
       segment.mss = mss;
@@ -235,6 +236,8 @@ class Conversation {
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.
   uint16_t full_segment = 0;
   std::optional<tcp::Timestamps> syn_timestamps;
+  // Of every later packet, either way.
+  std::optional<tcp::Timestamps> timestamps;
   bool client_sets_df = true;
   bool decoy_sets_df = true;
 

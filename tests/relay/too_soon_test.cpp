@@ -133,6 +133,37 @@ TEST_F(TooSoon, ACalmFlowSlowsDownOnceAllOthersMeetAQueue) {
   EXPECT_EQ(time_to_answer(calm), 17ms);
 }
 
+TEST_F(TooSoon, AQueuedFlowSpeedsUpToTheTripOfItsSilencedAnswer) {
+  const auto read_queues = [&](Duration back) {
+    const backplane::QueueReading reading{
+        talks.back().flow.key.decoy.address, 0,
+        static_cast<uint16_t>(back / backplane::QueueReading::kUnit)};
+    for (int i = 0; i < 30; ++i) {
+      rig.send(Conversation::kGate, reading, Kind::kQueues);
+      rig.send(Conversation::kUpTap, reading, Kind::kQueues);
+      rig.wait(backplane::QueueReading::kStep);
+    }
+  };
+  learn_route();
+  for (int i = 0; i < 4; ++i) {
+    offer_with_echo(kSynStamp, 18ms, 16ms);
+  }
+  read_queues(9ms);
+  Conversation& queued = offer([](Conversation& talk) { talk.timestamps = {kSynStamp, kSynStamp}; },
+                               {{kSynStamp}}, 18ms);
+  queued.answer_claim(backplane::Status::kOk);
+  queued.acknowledge(Kind::kOwnReply, 1);
+  rig.wait(13ms);
+  tcp::Segment answer = tcp::parse_segment(queued.decoy_packet({})).value();
+  answer.timestamps->value += 67;
+  rig.send(Conversation::kGate, Kind::kSilenced, tcp::to_packet(answer));
+  rig.wait(20ms);
+  queued.hear(rig);
+  queued.from_client({});
+  read_queues(0ms);
+  EXPECT_EQ(time_to_answer(queued), 13ms);
+}
+
 // Neither a successor nor a tap knows what the route has shown since.
 TEST_F(TooSoon, AQueuedFlowsClaimHasItsWholeRoundTrip) {
   learn_route();

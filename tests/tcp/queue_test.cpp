@@ -71,6 +71,29 @@ TEST_F(Queued, NoAnswerIsSoonerThanTheLeastQueueHoweverTheQueuesMove) {
   }
 }
 
+TEST_F(Queued, ItSpeedsUpAsFarAsItsPathHasProvedShort) {
+  start(12ms);
+  EXPECT_EQ(answer_behind(0ms, 0ms).took, 12ms);
+  connection->allow_round_trip(4ms);
+  connection->allow_round_trip(Duration::max());
+  EXPECT_EQ(answer_behind(0ms, 0ms).took, 4ms);
+  EXPECT_EQ(answer_behind(3ms, 6ms).took, 9ms);
+}
+
+TEST_F(Queued, TheTakeoverTearsNoFlightApart) {
+  queues->up = 9ms;
+  Distance distance{.met_up = 1ms, .up = {queues, Way::kUp, {kStart}}};
+  Follower followed = follower();
+  host.now += 50ms;
+  const Instant asked = host.now;
+  followed.handle_segment(segment(true, kHello, 100, kAnswer, asked), asked);
+  followed.add_jitter(distance, 1);
+  EXPECT_EQ(followed.trace().from_client.back().at, asked + 9ms);
+  EXPECT_EQ(distance.up.wait_at(asked + 1ms, random), 9ms);
+  // The decoy has answered the hello, so that has waited as the handshake showed.
+  EXPECT_EQ(followed.trace().from_client[1].at, kStart + 40ms + 1ms);
+}
+
 TEST_F(Queued, AllHasLeftWhenPromisedThoughTheQueueGrowsAfterTheEnd) {
   queues->back = 20ms;
   start(0ms);

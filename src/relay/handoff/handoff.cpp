@@ -240,7 +240,8 @@ Handoff::Decision Handoff::wait() const {
 // The choice goes into the seed, and so into the will.
 void Handoff::choose_reception() {
   tcp::Trace trace = follower_->trace();
-  trace.add_jitter(distance_, jitter_seed_);
+  tcp::Distance distance = distance_;
+  trace.add_jitter(distance, jitter_seed_);
   const auto after_finished = [&](size_t count) {
     return arrival(trace, count) - arrival(trace, found_->script_at);
   };

@@ -233,25 +233,32 @@ std::vector<std::pair<Bytes, Instant>> early_bytes(const Takeover& takeover) {
 
 std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeover takeover,
                                  Instant now) {
-  const Calibration& calibration = *takeover.calibration;
+  Calibration& calibration = *takeover.calibration;
   std::unique_ptr<OwnTimer> timer;
-  // A queue would drown the differences that it looks for.
-  if (takeover.distance.met_up + takeover.distance.met_back == 0ns &&
-      context.calibrations.may_time_flow(now)) {
+  if (context.calibrations.may_time_flow(now)) {
     timer = std::make_unique<OwnTimer>(takeover.calibration, takeover.follower.trace(),
                                        takeover.distance);
   }
+  std::unique_ptr<ShortestTrip> shortest_trip;
+  if (takeover.distance.least_queue > 0ns) {
+    shortest_trip = std::make_unique<ShortestTrip>(takeover.follower.trace());
+    takeover.distance.allow(shortest_trip->value());
+  }
   takeover.follower.add_jitter(takeover.distance, takeover.jitter_seed);
   const Instant finished = arrival(takeover.follower.trace(), takeover.found.script_at);
+  const cover::Seed seed{takeover.found.offer.seed};
+  const auto load = calibration.load_in(takeover.follower.trace(), seed.resumed(),
+                                        static_cast<uint16_t>(takeover.jitter_seed));
   Voice::Part part{
       .profile = takeover.profile,
       .habits = calibration.applied_to(context.settings->catalogue().habits_for(*takeover.profile)),
-      .player = {calibration.applied_to(
-                     cover::draw(*takeover.profile, {takeover.found.offer.seed})),
+      .player = {calibration.applied_to(cover::draw(*takeover.profile, seed, load),
+                                        takeover.distance.is_queued()),
                  cover::Side::kServer, finished},
       .records = std::make_unique<TunnelRecords>(context, takeover, now),
       .offset = takeover.follower.decoy_bytes().size(),
-      .timer = std::move(timer)};
+      .timer = std::move(timer),
+      .shortest_trip = std::move(shortest_trip)};
   part.player.take_over(takeover.preamble, now);
   const auto early = early_bytes(takeover);
   auto voice = std::make_unique<Voice>(context, notices, std::move(part),

@@ -58,7 +58,7 @@ Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&
              const tcp::Distance& distance)
     : Voice(context,
             Cold{notices, part.profile, follower.trace().from_decoy.front().end(), part.offset,
-                 SegmentSizes::offer_of(follower.trace())},
+                 SegmentSizes::offer_of(follower.trace()), std::move(part.shortest_trip)},
             part, distance, std::move(follower)) {}
 
 Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Legacy& legacy,
@@ -158,9 +158,13 @@ void Voice::fetch_missed(const backplane::ClientProgress& client, Tap& tap, Inst
   }
 }
 
-void Voice::handle_silenced(ByteView packet) {
+void Voice::handle_silenced(ByteView packet, Instant at) {
   if (const auto segment = tcp::parse_segment(packet); segment && records_) {
     records_->handle_silenced(*segment);
+    if (cold_.shortest_trip) {
+      cold_.shortest_trip->add(*segment, at);
+      connection_.allow_round_trip(cold_.shortest_trip->value());
+    }
     // Some decoys' handshakes have no full segment.
     if (cold_.offer && !segment->payload.empty() && !segment->has(tcp::kPsh | tcp::kFin)) {
       context_.segment_sizes.add(

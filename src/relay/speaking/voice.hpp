@@ -7,6 +7,7 @@
 #include "relay/speaking/played_path.hpp"
 #include "relay/speaking/recall.hpp"
 #include "relay/timing/own_timer.hpp"
+#include "relay/timing/shortest_trip.hpp"
 #include "tcp/connection.hpp"
 
 namespace refract::relay {
@@ -58,6 +59,8 @@ class Voice final : private tcp::Host {
     Instant silent_since;
     // For the few flows that time themselves.
     std::unique_ptr<OwnTimer> timer;
+    // For a first owner whose handshake may have met a queue.
+    std::unique_ptr<ShortestTrip> shortest_trip;
   };
 
   // From the real decoy.
@@ -70,7 +73,7 @@ class Voice final : private tcp::Host {
   // The client's bytes that arrived before this voice began.
   void receive(ByteView bytes, Instant at) override;
   void handle_packet(ByteView packet, Instant at, Instant now);
-  void handle_silenced(ByteView packet);
+  void handle_silenced(ByteView packet, Instant at);
   void handle_recalled(const backplane::Message& reply, Instant now);
   // What a tap has seen of the client.
   void handle_progress(const backplane::OwnReply& reply, const Tap& tap, Instant now);
@@ -134,6 +137,7 @@ class Voice final : private tcp::Host {
     uint64_t handoff_at = 0;
     // Only a first owner has this.
     std::optional<SegmentSizes::Offer> offer;
+    std::unique_ptr<ShortestTrip> shortest_trip;
   };
 
   // A record that has been written to the connection and not yet filled.

@@ -80,6 +80,16 @@ void Calibration::correct(Instant now) {
   follow(sequels_, gaps_after_own_, now);
 }
 
+std::optional<uint16_t> Calibration::load_in(const tcp::Trace& trace, bool resumed, uint16_t dice) {
+  const auto flight = std::ranges::find_if(
+      trace.from_decoy, [](const tcp::Sighting& seen) { return seen.length > 0; });
+  if (flight == trace.from_decoy.end() || flight == trace.from_decoy.begin() ||
+      flight[-1].header.ack != flight->header.ack) {
+    return std::nullopt;
+  }
+  return handshakes_.at(resumed ? 1 : 0).rank_of(flight->at - flight[-1].at, dice);
+}
+
 tcp::Habits Calibration::applied_to(tcp::Habits habits) const {
   habits.late_timers =
       static_cast<uint8_t>(std::clamp(habits.late_timers + 256 * late_timers_, 0.0, 255.0));
@@ -89,13 +99,14 @@ tcp::Habits Calibration::applied_to(tcp::Habits habits) const {
   return habits;
 }
 
-cover::Visit Calibration::applied_to(cover::Visit visit) const {
+cover::Visit Calibration::applied_to(cover::Visit visit, bool is_queued) const {
   const auto after_own = [&](Duration gap) {
     return gap < cover::kLongGap ? gaps_after_own_(gap) : gap;
   };
   uint32_t answered = 0;
   for (cover::Step& step : visit.steps.server) {
-    step.gap = step.after_peer > answered ? gaps_after_peer_(step.gap) : after_own(step.gap);
+    step.gap =
+        step.after_peer > answered && !is_queued ? gaps_after_peer_(step.gap) : after_own(step.gap);
     step.busy_gap = after_own(1us * step.busy_gap) / 1us;
     answered = std::max(answered, step.after_peer);
   }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cover/pace.hpp"
 #include "cover/visit.hpp"
 #include "relay/catalogue.hpp"
 #include "relay/rate_limit.hpp"
@@ -22,10 +23,16 @@ class Calibration {
   // After new reactions of the real decoy. Without those, nothing moves.
   void correct(Instant now);
 
+  // How busy the decoy is just now: the rank of its work on this flow's hello among the last ones.
+  // Nothing unless its kernel acknowledged the hello first, so that no queue on the way counts.
+  std::optional<uint16_t> load_in(const tcp::Trace& trace, bool resumed, uint16_t dice);
+
   // To be added to the round trip that handshakes show.
   [[nodiscard]] Duration offset() const { return duration_cast<Duration>(offset_us_ * 1us); }
   [[nodiscard]] tcp::Habits applied_to(tcp::Habits habits) const;
-  [[nodiscard]] cover::Visit applied_to(cover::Visit visit) const;
+  // A queue drowns the time from a request to its answer. Behind one, answers are slowed as much as
+  // the gaps between the server's own writes.
+  [[nodiscard]] cover::Visit applied_to(cover::Visit visit, bool is_queued = false) const;
 
  private:
   using Kind = tcp::Reaction::Kind;
@@ -65,6 +72,8 @@ class Calibration {
   Stretch reads_;
   Stretch gaps_after_peer_;
   Stretch gaps_after_own_;
+  // Full ones, and resumed ones.
+  std::array<cover::RecentTimes, 2> handshakes_;
 };
 
 // One for each site that the shard has spoken for. All its addresses share it.

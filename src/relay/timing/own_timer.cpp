@@ -18,7 +18,8 @@ std::optional<tcp::Sighting> sighting_of(ByteView packet, Instant at) {
 OwnTimer::OwnTimer(std::shared_ptr<Calibration> calibration, const tcp::Trace& trace,
                    const tcp::Distance& distance)
     : calibration_(std::move(calibration)),
-      round_trip_(distance.round_trip() + distance.jitter - calibration_->offset()) {
+      round_trip_(distance.round_trip() + distance.jitter - calibration_->offset()),
+      is_queued_(distance.is_queued()) {
   auto decoy = trace.from_decoy.begin();
   for (const tcp::Sighting& client : trace.from_client) {
     for (; decoy != trace.from_decoy.end() && decoy->at < client.at; ++decoy) {
@@ -42,7 +43,9 @@ void OwnTimer::handle_own(ByteView packet, Instant at) {
 }
 
 void OwnTimer::add(const tcp::Sighting& own) {
-  if (const auto reaction = timer_.handle_server(own)) {
+  // A queue would drown any reaction that holds a round trip.
+  if (const auto reaction = timer_.handle_server(own);
+      reaction && (!is_queued_ || reaction->kind == tcp::Reaction::Kind::kSequel)) {
     calibration_->add_own(*reaction, round_trip_);
   }
 }

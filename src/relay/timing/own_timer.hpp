@@ -20,6 +20,7 @@ class OwnTimer {
 
   std::shared_ptr<Calibration> calibration_;
   Duration round_trip_;
+  bool is_queued_;
   tcp::ReactionTimer timer_;
 };
 
