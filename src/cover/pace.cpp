@@ -88,4 +88,10 @@ uint16_t OwnTimes::rank_of(Flight flight, Duration taken, crypto::Random& random
   return flights_.at(static_cast<size_t>(flight)).rank_of(taken, any_rank(random));
 }
 
+// Small steps settle on the median, which no stall moves.
+void OwnTimes::add_offer(Duration taken) {
+  constexpr Duration kStep = 8us;
+  offer_ += std::clamp(taken - offer_, -kStep, kStep);
+}
+
 }  // namespace refract::cover

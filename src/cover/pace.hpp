@@ -56,8 +56,13 @@ class OwnTimes {
  public:
   uint16_t rank_of(Flight flight, Duration taken, crypto::Random& random);
 
+  // An offer takes a quarter of a browser's gap to spell, so its request is begun that much sooner.
+  void add_offer(Duration taken);
+  [[nodiscard]] Duration offer() const { return offer_; }
+
  private:
   std::array<RecentTimes, kFlights> flights_;
+  Duration offer_{};
 };
 
 }  // namespace refract::cover

@@ -72,5 +72,13 @@ TEST(OwnTimes, GiveASlowFlightAHighRankAndAllRanksEvenly) {
   }
 }
 
+TEST(OwnTimes, KnowHowLongAnOfferUsuallyTakesWhateverStallsComeBetween) {
+  OwnTimes times;
+  for (int i = 0; i < 60; ++i) {
+    times.add_offer(i % 4 == 0 ? 30ms : 80us);
+  }
+  EXPECT_NEAR(times.offer() / 1.0us, 80, 10);
+}
+
 }  // namespace
 }  // namespace refract::cover

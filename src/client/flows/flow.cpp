@@ -254,7 +254,7 @@ void Flow::handle_timer(Instant now) {
   if (visitor_ && !blocked_ && visitor_->patience_ends() <= now) {
     visitor_->handle_timer(now);
   } else if (held_until_ == kNever &&
-             (!visitor_ || blocked_ || visitor_->next_timer() > now + head_start_)) {
+             (!visitor_ || blocked_ || visitor_->next_timer() > now + step_lead())) {
     end(false, now);
     return;
   }
@@ -269,10 +269,15 @@ Instant Flow::next_timer() const {
     return last_progress_ + kHandshakeTimeout;
   }
   if (!blocked_ && visitor_->next_timer() != kNever) {
-    return visitor_->next_timer() - head_start_;
+    return visitor_->next_timer() - step_lead();
   }
   return std::min(blocked_ ? kNever : visitor_->patience_ends(),
                   std::max(last_progress_, origin_ + next_arrival()) + kPatience);
+}
+
+Duration Flow::step_lead() const {
+  const bool is_offer = !proved_ && position().client == visitor_->player().visit().first_request();
+  return head_start_ + (is_offer ? decoy_->own_times.offer() : 0ns);
 }
 
 void Flow::handle_record(ByteView record, Instant now) {
@@ -422,7 +427,7 @@ void Flow::play(Instant now) {
   while (visitor_ && !blocked_ && !ended_) {
     const bool awaited = server_waits();
     const size_t done = position().client;
-    const auto write = visitor_->poll(now + head_start_);
+    const auto write = visitor_->poll(now + step_lead());
     if (!write) {
       return;
     }
@@ -470,6 +475,7 @@ void Flow::write_http(const cover::Step& step, Instant now) {
     collect_tls_output();
     return;
   }
+  const Duration began = context_.host.time_since(now);
   cover::Visitor::Content content = visitor_->content(step);
   const bool fits = content.bytes.size() + cover::kRecordFrame == step.size;
   if (content.offer_at) {
@@ -492,6 +498,9 @@ void Flow::write_http(const cover::Step& step, Instant now) {
   }
   tls_->write(content.bytes);
   collect_tls_output();
+  if (content.offer_at) {
+    decoy_->own_times.add_offer(context_.host.time_since(now) - began);
+  }
 }
 
 crypto::Offer Flow::make_offer() {

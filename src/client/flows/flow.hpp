@@ -135,6 +135,8 @@ class Flow {
   void fail(tls::Failure failure, Instant now);
 
   void play(Instant now);
+  // How long before it is due the visit's next step is begun.
+  [[nodiscard]] Duration step_lead() const;
   void write_http(const cover::Step& step, Instant now);
   crypto::Offer make_offer();
   void write_own(size_t size, std::optional<tls::Alert> alert, Instant now);
