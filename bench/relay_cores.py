@@ -144,7 +144,7 @@ def set_relay_apart(lab: Lab, relay: Host, cores: Cores) -> None:
                                         (BACKPLANE_INTERFACE, BACKPLANE, PROMPT)):
         set_queues(lab, relay, interface, fabric, relay.name, len(cores.measured))
         poll_on_cores(lab, relay, interface, every_us, cores.measured, fabric, relay.name)
-        for thread in poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others):
+        for thread in poll_in_threads(lab, fabric, relay.name, every_us // 2, cores.others):
             # The relay's frames can wait in a queue. A tap's cannot, so its far ends go first.
             os.setpriority(os.PRIO_PROCESS, thread, -5)
         deepen(lab, relay, interface)
