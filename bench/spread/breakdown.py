@@ -1,5 +1,6 @@
 """Where the time went: in a page, on the machines, and in the slowest pages."""
 
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -33,8 +34,11 @@ class Machine:
 
 
 def _machine(folder: Path, kind: str, loads: list[Load], since: float, until: float) -> Machine:
-    first, *_, last = (each for each in rows(folder / "samples.jsonl")
-                       if since <= each["time_ns"] / 1e9 <= until)
+    """By the samples around that stretch, since a starved machine may have taken none in it."""
+    samples = rows(folder / "samples.jsonl")
+    times = [each["time_ns"] / 1e9 for each in samples]
+    first = samples[max(bisect_right(times, since) - 1, 0)]
+    last = samples[min(bisect_left(times, until), len(samples) - 1)]
     states, programs = ({name: total - first[part].get(name, 0)
                          for name, total in last[part].items()} for part in ("states", "programs"))
     seconds = (last["time_ns"] - first["time_ns"]) / 1e9

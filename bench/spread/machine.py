@@ -46,6 +46,14 @@ def _sleep_until(deadline: float) -> None:
     time.sleep(max(0, deadline - time.monotonic()))
 
 
+def _await_sigterm(deadline: float) -> None:
+    """The handler takes no lock, since a second signal can interrupt it."""
+    signals: list[int] = []
+    signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
+    while not signals and time.monotonic() < deadline:
+        time.sleep(0.2)
+
+
 def _bring_up(inventory: Inventory, address: str, fleet_folder: Path, out: Path) -> Lab:
     lab = lifecycle.make_folder(lab_name(), inventory.options(address))
     # Records go straight to `out`, so that they outlast a power cut and the next start.
@@ -205,7 +213,6 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
         if crowd_here:
             _be_a_crowd(lab, inventory.users_of(crowd_here.pop()), load, start)
         if nodes:
-            signal.signal(signal.SIGTERM, lambda *_: stop.set())
-            stop.wait(start + load.seconds + _LONGEST_WAIT_SECONDS - time.monotonic())
+            _await_sigterm(start + load.seconds + _LONGEST_WAIT_SECONDS)
             for node in nodes:
                 lab.check_running(node, station.JOB)

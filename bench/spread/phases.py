@@ -1,5 +1,6 @@
 """What the crowds got and what it cost, for each phase of a run."""
 
+import math
 from collections import Counter
 from itertools import pairwise
 from pathlib import Path
@@ -57,10 +58,10 @@ def _costs(machines: dict[str, list[list[Row]]], since: float, until: float) -> 
     shards = [relay["node"] for relay in relays]
     return {
         "flows/s": tagged,
-        "plain %": 100 - 100 * won / (tagged or 1),
-        "cover": sum(carried) / (useful or 1),
-        "control%": 100 * sum(tap["control"] for tap in taps) / (sum(carried) or 1),
-        "balance": max(carried) / (mean(carried) or 1),
+        "plain %": 100 - 100 * won / (tagged or math.nan),
+        "cover": sum(carried) / (useful or math.nan),
+        "control%": 100 * sum(tap["control"] for tap in taps) / (sum(carried) or math.nan),
+        "balance": max(carried) / (mean(carried) or math.nan),
         "shards": mean(shards),
         "busiest": max(shards),
         "r. host": max(relay["busy"] for relay in relays),
