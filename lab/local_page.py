@@ -1,4 +1,4 @@
-"""A user who has no terminal: the client's page, in Chromium, worked by mouse and clipboard."""
+"""A user who has no terminal: the client's page in Chromium, by mouse, keys and clipboard."""
 
 import asyncio
 import base64
@@ -112,6 +112,29 @@ class Tab:
         """In place of all that the field with the focus holds."""
         await self._until("document.activeElement?.select && !document.activeElement.select()")
         await self.call("Input.insertText", text=text)
+
+    async def paste_from_clipboard(self, script: str) -> None:
+        """What that script makes, as Ctrl+V does."""
+        await self._tools.call("Browser.grantPermissions", permissions=[
+            "clipboardReadWrite", "clipboardSanitizedWrite"])
+        await self.call("Emulation.setFocusEmulationEnabled", enabled=True)
+        await self.value(f"navigator.clipboard.writeText({script})")
+        await self.paste("")
+        await self.call("Input.dispatchKeyEvent", type="keyDown", key="v", commands=["paste"])
+
+    async def drop(self, file: Path) -> None:
+        for kind in ("dragEnter", "dragOver", "drop"):
+            await self.call("Input.dispatchDragEvent", type=kind, x=100, y=100,
+                            data={"items": [], "files": [str(file)], "dragOperationsMask": 1})
+
+    async def press(self, key: str) -> None:
+        code, text = {"Tab": (9, ""), "Enter": (13, "\r")}[key]
+        for kind in ("keyDown", "keyUp"):
+            await self.call("Input.dispatchKeyEvent", type=kind, key=key, text=text,
+                            windowsVirtualKeyCode=code)
+
+    async def has_focus_on(self, label: str) -> None:
+        await self._until(f"document.activeElement.innerText == {json.dumps(label)}")
 
     async def photograph(self, path: Path) -> None:
         """Fails if the page is wider than its window."""

@@ -6,6 +6,7 @@ import http.server
 import json
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -175,6 +176,42 @@ def test_nothing_connects_or_changes_the_publisher_unasked(desktop, tmp_path):
 
     with desktop.started(ours, before=TODAY) as (_, url):
         asyncio.run(user(url))
+
+
+def test_huge_texts_a_file_the_keyboard_a_hung_program_and_an_expired_bundle(desktop, tmp_path):
+    link(tmp_path, "0.5.0")
+
+    async def new_user(client, url):
+        async with chromium([]) as tools:
+            tab = await Tab.open(tools, url, size=PHONE)
+            await tab.sees(SAY["purpose"])
+            for script, flaw in (("'a\\n'.repeat(1e6)", "no_bundle"),
+                                 ("'refract://' + 'a'.repeat(9e6)", "too_long")):
+                await tab.paste_from_clipboard(script)
+                await tab.sees(SAY[f"error_{flaw}"])
+            await tab.drop(tmp_path / "0.5.0/link.png")
+            await tab.sees(SAY["error_picture"])
+            await tab.drop(tmp_path / "0.5.0/bundle.txt")
+            await tab.sees(OURS)
+            for keys, label in ((["Tab"], "accept"), (["Enter"], "browse"),
+                                (["Tab", "Enter"], "connect"), (["Enter"], "browse")):
+                for key in keys:
+                    await tab.press(key)
+                await tab.has_focus_on(SAY[label])
+            client.send_signal(signal.SIGSTOP)
+            try:
+                await tab.sees(SAY["state_silent"])
+            finally:
+                client.send_signal(signal.SIGCONT)
+            for key in ("Tab", "Enter"):
+                await tab.press(key)
+            await tab.sees(SAY["state_off"])
+
+    with desktop.started(before=TODAY) as (client, url):
+        asyncio.run(new_user(client, url))
+    with desktop.started(before=on_day("2030-01-01 00:00:00")) as (_, url):
+        post(url, "open")
+        assert post(url, "connect")["error"] == "expired"
 
 
 def test_choices_last_a_failed_start_keeps_the_pin_and_a_wipe_spares_other_files(desktop, tmp_path):

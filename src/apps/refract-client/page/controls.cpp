@@ -73,6 +73,11 @@ Controls::Json Controls::dispatch(std::string_view action, const Json& request) 
   if (action == "connect" && request.contains("text")) {
     accept(request);
   } else if (action == "connect" && !is_running()) {
+    // The library says only in English that it has expired.
+    read_state_folder();
+    if (pinned_) {
+      io::StateFolder(state()).check(*pinned_, io::wall_now());
+    }
     start(settings_);
   } else if (action == "disconnect") {
     disconnect();

@@ -8,13 +8,23 @@ const moods = {
   off: 'plain', gone: 'plain', wiped: 'plain',
 };
 
+// The program reads no longer text, and a browser takes minutes to lay out some that long.
+const kLongest = 8 << 20;
+const kLongestShown = 20_000;
+const kPatienceMs = 5000;
+
 let state = {state: 'off'};
+// A call has long had no answer, so `state` may no longer be true.
+let isSilent = false;
+// All of the pasted text, if the field shows only its start.
+let longText = null;
 // What the pasted text holds, or what is wrong with it.
 let offer = null;
 let failure = null;
 let language = navigator.languages.map(tag => tag.split('-')[0]).find(
     tag => languages.includes(tag)) ?? 'en';
 
+const pasted = () => longText ?? $('text').value;
 const hasEnded = () => state.state === 'gone' || state.state === 'wiped';
 const number = value => new Intl.NumberFormat(language, {maximumFractionDigits: 1}).format(value);
 
@@ -32,7 +42,7 @@ function show(conditions) {
 }
 
 function renderOffer() {
-  show({flaw: offer?.error, offer: offer?.publisher});
+  show({flaw: offer?.error, offer: offer?.publisher, pick: !offer?.publisher});
   if (offer?.error) {
     write($('flaw'), `${say(`error_${offer.error}`)} ${offer.detail ?? ''}`);
   } else if (offer) {
@@ -53,7 +63,8 @@ function render() {
   for (const button of $('languages').children) button.ariaPressed = button.lang === language;
 
   const runs = !hasEnded() && state.state !== 'off';
-  const name = runs && state.cap && state.spent >= state.cap ? 'capped' : state.state;
+  const isCapped = runs && state.cap && state.spent >= state.cap;
+  const name = isSilent ? 'silent' : isCapped ? 'capped' : state.state;
   $('status').dataset.mood = moods[name] ?? 'bad';
   write($('state'), say(`state_${name}`));
   write($('advice'), say(`advice_${name}`, {wait: state.wait}));
@@ -66,12 +77,16 @@ function render() {
   const error = hasEnded() ? null : failure ?? (state.has_no_browser ? {error: 'no_browser'} : null);
   write($('error-words'), error ? say(`error_${error.error}`) : '');
   write($('error-detail'), error?.detail ?? '');
+  const hadFocus = $('status').contains(document.activeElement) && document.activeElement;
   show({
-    all: true, status: state.publisher || hasEnded(), connect: state.state === 'off', browse: runs,
+    all: true, purpose: !state.publisher && !hasEnded(),
+    status: state.publisher || hasEnded() || isSilent,
+    connect: state.publisher && state.state === 'off', browse: runs,
     'browse-help': runs, disconnect: runs, error, 'error-detail': error?.detail,
     data: state.publisher, invitation: !hasEnded(), more: !hasEnded(), 'proxy-line': runs,
     'publisher-line': state.publisher,
   });
+  if (hadFocus?.hidden) $(runs ? 'browse' : 'connect').focus();
   renderOffer();
 }
 
@@ -82,6 +97,7 @@ let misses = 0;
 function call(action, body = {}) {
   return lastCall = lastCall.then(async () => {
     if (hasEnded()) return {};
+    const watch = setTimeout(() => { isSilent = true; render(); }, kPatienceMs);
     try {
       const answer = await (await fetch(action, {method: 'POST', body: JSON.stringify(body)})).json();
       state = answer.status;
@@ -90,35 +106,55 @@ function call(action, body = {}) {
     } catch (error) {
       if (++misses >= 4) state = {state: 'gone'};
       return {error: 'other', detail: String(error)};
+    } finally {
+      clearTimeout(watch);
+      isSilent = false;
     }
   });
 }
 
-async function act(action, body) {
-  const answer = await call(action, body);
+function conclude(answer) {
   failure = answer.error ? answer : null;
   render();
+  if (failure) $('error').scrollIntoView({block: 'nearest'});
   return !failure;
 }
 
+const act = async (action, body) => conclude(await call(action, body));
+
 async function readText() {
-  const kLongest = 8 << 20;
-  const text = $('text').value;
+  const text = pasted();
   offer = null;
   $('replace').checked = false;
   render();
   if (!text.trim()) return;
   const answer = new Blob([text]).size > kLongest ? {error: 'too_long'} : await call('read', {text});
-  if (text === $('text').value) offer = answer;
+  if (text === pasted()) offer = answer;
   render();
+}
+
+function setText(text) {
+  longText = text.length > kLongestShown ? text : null;
+  $('text').value = longText ? `${text.slice(0, 200)}…` : text;
+  return readText();
+}
+
+async function readFile(file) {
+  if (!file) return;
+  $('invitation').open = true;
+  const isPicture = file.type.startsWith('image/');
+  await setText(isPicture ? '' : await file.slice(0, kLongest + 1).text());
+  if (isPicture) offer = {error: 'picture'};
+  render();
+  $('file').value = '';
+  $('text').focus();
 }
 
 async function accept() {
   const replaces = $('replace').checked ? state.publisher : null;
-  if (await act('connect', {text: $('text').value, publisher: offer.publisher, replaces})) {
-    $('text').value = '';
+  if (await act('connect', {text: pasted(), publisher: offer.publisher, replaces})) {
     $('invitation').open = false;
-    await readText();
+    await setText('');
     $('browse').focus();
   }
 }
@@ -132,8 +168,7 @@ function saveCap() {
   if (text === '' || (/^[\d.]+$/.test(text) && bytes > 0 && bytes <= 1e15)) {
     act('choose', {cap: bytes});
   } else {
-    failure = {error: 'cap'};
-    render();
+    conclude({error: 'cap'});
   }
 }
 
@@ -144,7 +179,26 @@ for (const tag of languages) {
   }));
 }
 for (const action of ['connect', 'disconnect', 'browse', 'quit']) $(action).onclick = () => act(action);
-$('text').oninput = readText;
+$('text').oninput = () => {
+  longText = null;
+  readText();
+};
+// A shorter text may be one part of a link that came in several messages.
+$('text').onpaste = event => {
+  const text = event.clipboardData.getData('text');
+  if (text.length <= kLongestShown) return;
+  event.preventDefault();
+  setText(text);
+};
+$('pick').onclick = () => $('file').click();
+$('file').onchange = () => readFile($('file').files[0]);
+// Otherwise the browser would show a dropped file in place of this page.
+document.ondragover = event => { if (event.dataTransfer.types.includes('Files')) event.preventDefault(); };
+document.ondrop = event => {
+  if (!event.dataTransfer.files.length) return;
+  event.preventDefault();
+  readFile(event.dataTransfer.files[0]);
+};
 $('replace').onchange = render;
 $('accept').onclick = accept;
 $('save').onclick = saveCap;
@@ -160,10 +214,9 @@ const opening = await call('open');
 failure = opening.error ? opening : null;
 language = languages.includes(state.language) ? state.language : language;
 $('cap').value = state.cap ? state.cap / 1e6 : '';
-$('text').value = opening.text ?? '';
 $('invitation').open = !state.publisher || opening.text;
-await readText();
-$('text').focus();
+await setText(opening.text ?? '');
+$($('invitation').open ? 'text' : state.state === 'off' ? 'connect' : 'browse').focus();
 while (!hasEnded()) {
   await new Promise(resolve => setTimeout(resolve, 500));
   await call('status');
