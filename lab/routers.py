@@ -149,10 +149,12 @@ def wait_for_links(lab: Lab, taps: list[Host], seconds: float = 60) -> None:
                and all(map(is_watched, lab.plan.routers)), "routes over the taps", seconds)
 
 
-def wait_for_sessions(lab: Lab, tap: Host) -> None:
-    """Until the carrier's router has those of that link, whether or not they bring routes."""
-    wait_until(lambda: _ask(lab, EAST, f'show protocols "{tap.name}_*"').count("Established")
-               == len(FAMILIES), f"the sessions over {tap.name}", 60)
+def set_sessions(lab: Lab, tap: Host, are_up: bool) -> None:
+    """West starts or ends those of one link. Returns once east has seen that."""
+    names = f'"{tap.name}_*"'
+    _ask(lab, WEST, f"{'enable' if are_up else 'disable'} {names}")
+    wait_until(lambda: _ask(lab, EAST, f"show protocols {names}").count("Established")
+               == are_up * len(FAMILIES), f"the sessions over {tap.name}", 60)
 
 
 def obey(lab: Lab, conditions: Conditions) -> None:

@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 
 from lab import faults, fleet, hook, routers, session, station
-from lab.plan import EAST, WEST
+from lab.plan import EAST
 from lab.promises import record
 from lab.promises.judge_flows import judge_flows
 from lab.promises.verdict import Verdict
@@ -125,12 +125,10 @@ def test_the_hook_keeps_one_link_and_takes_another_back_when_that_fails(lab):
         faults.inject(lab, "power-off", "tap1")
         wait_until(lambda: order("hold tap1") == "closed down", "a dead link to be held")
         # As when the other router restarts, all links fail, and the closed one is the first back.
-        lab.output(WEST, ["ip", "link", "set", "tap0", "down"])
-        wait_until(lambda: order("status tap0") == "closed down", "the drained link to fail")
+        routers.set_sessions(lab, lab.plan.taps[0], False)
         faults.inject(lab, "power-off", "tap2")
         wait_until(lambda: order("status tap2") == "open down", "the last link to fail")
-        lab.output(WEST, ["ip", "link", "set", "tap0", "up"])
-        routers.wait_for_sessions(lab, lab.plan.taps[0])
+        routers.set_sessions(lab, lab.plan.taps[0], True)
         assert [order("status tap0") for _ in range(2)] == ["closed up"] * 2
         assert answers.readline() == ""
     wait_until(lambda: is_used(lab, "tap0"), "routes over the link that was drained")
