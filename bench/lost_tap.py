@@ -11,21 +11,23 @@ from typing import Iterator, NamedTuple
 
 from bench import report
 from bench.report import Figure
-from lab import bystanders, faults, routers, session, station
+from lab import bystanders, faults, fleet, routers, session, station
 from lab.network import BLOCKED_NAME
 from lab.plan import WARDEN_MODES, Host, Options
 from lab.promises import record, trial
 from lab.promises.history import SECOND
 from lab.promises.schedule import Fault
-from lab.runtime import Lab, wait_until
+from lab.runtime import BIN, Lab, wait_until
 
 # Each fault's repair, and its clause for the judges.
 FAULTS = {"power-off": ("boot", "wipe"), "hang": ("boot", "wipe"), "cut": ("heal", "cut"),
-          "slow": ("heal", "cut")}
+          "slow": ("heal", "cut"), "drain": ("resume", "drain")}
 _HANDOFFS_WITHIN, _PAGES_WITHIN = 3, 8
 # So many pages show that service is back.
 _PAGES_AFTER = 20
 _PATIENCE_SECONDS = 120
+# BFD notices a death after three of its intervals, and the routes get one more to move.
+_LOSSES_WITHIN = 4 * Options().bfd_ms / 1000
 
 
 class Page(NamedTuple):
@@ -73,13 +75,21 @@ def _await_service(pages: list[Page]) -> None:
                "pages", _PATIENCE_SECONDS)
 
 
+def _do(lab: Lab, what: str, tap: Host) -> None:
+    if what in FAULTS["drain"]:
+        lab.output(lab.plan.operator, [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), what,
+                                       tap.name])
+    else:
+        faults.inject(lab, what, tap.name)
+
+
 def _play(lab: Lab, name: str, tap: Host, seconds: float, pages: list[Page]) -> Outage:
     repair, clause = FAULTS[name]
     outage = Outage(Fault(0, clause, tap.name, seconds, start_ns=time.time_ns()))
-    faults.inject(lab, name, tap.name)
+    _do(lab, name, tap)
     time.sleep(seconds)
     outage.fault.end_ns = time.time_ns()
-    faults.inject(lab, repair, tap.name)
+    _do(lab, repair, tap)
     wait_until(lambda: all(tap.name in used for used in routers.links_in_use(lab)), "routes",
                _PATIENCE_SECONDS)
     outage.routed_ns = time.time_ns()
@@ -103,9 +113,11 @@ def _figures(name: str, outages: list[Outage], handoffs: list[int], pages: list[
                 len(during), (during[-1] - during[0]) / SECOND if during else 0,
                 sum(repair <= when < end for when in lost), (outage.routed_ns - repair) / SECOND]
 
+    dies = FAULTS[name][1] == "wipe"
     rows = (("longest gap in handoffs", "s", _HANDOFFS_WITHIN),
             ("slowest page", "s", _PAGES_WITHIN), ("pages failed", "", 0),
-            ("ordinary datagrams lost", "", None), ("lost within", "s", None),
+            ("ordinary datagrams lost", "", None if dies else 0),
+            ("lost within", "s", _LOSSES_WITHIN),
             ("lost at the return", "", 0), ("routes back after", "s", None))
     return [Figure(f"{name}: {what}", max(values), unit, at_most=most)
             for (what, unit, most), values in zip(rows, zip(*map(of, outages)))]
@@ -121,7 +133,8 @@ def main() -> int:
     arguments = parser.parse_args()
     options = Options(taps=3, routed=True, seed=arguments.seed, persona=arguments.persona,
                       warden=arguments.warden.replace("none", ""))
-    outages: dict[str, list[Outage]] = {name: [] for name in arguments.faults}
+    outages: dict[str, list[Outage]] = {name: [] for name in arguments.faults
+                                        if name != "drain" or options.warden == "drains"}
     with session.running("lost-tap", options) as lab:
         with record.watching(lab), bystanders.sending(lab) as missing, _browsing(lab) as pages:
             _await_service(pages)

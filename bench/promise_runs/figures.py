@@ -165,7 +165,8 @@ def _beside_no_warden(counts: Counter[str]) -> list[Figure]:
             Figure(f"{ROUTED}: links taken back", counts["links_taken-back"]),
             figure("handoffs, against none", "handoffs"),
             figure("ordinary datagrams lost", "datagrams_lost", True),
-            figure("the same, while a router restarted", "datagrams_lost_with_a_router"),
+            figure("of those, not within 1 s of a death", "datagrams_lost_otherwise", True),
+            figure("datagrams lost while a router restarted", "datagrams_lost_with_a_router"),
             figure("ordinary flows that lost a packet", "ordinary_on_dark_link")]
 
 

@@ -33,6 +33,8 @@ _WARM_UP, _UNCAPPED, _BEFORE_DIP, _DIP = 15, 20, 15, 37
 _READING_SECONDS = (3, 10)
 # Sessions come up by BIRD's own timers, which differ from run to run.
 _ROUTER_RESTART_NS = 5 * 10**9
+# The lab takes up to 0.3 s to stop a tap, and BFD as long to notice.
+_DEATH_NS = 10**9
 
 
 @dataclass
@@ -102,7 +104,11 @@ def _routed(lab: Lab, seconds: float) -> Verdict:
         verdict = _under(faults, lab, _LAST_SECONDS)
     restarts = [range(each.start_ns, each.end_ns + _ROUTER_RESTART_NS) for each in faults
                 if each.kind == "router"]
+    deaths = [range(each.start_ns, each.start_ns + _DEATH_NS) for each in faults
+              if each.kind == "wipe"]
     for sent in missing.values():
+        verdict.counts["datagrams_lost_otherwise"] += all(sent not in span
+                                                          for span in (*restarts, *deaths))
         is_routers = any(sent in span for span in restarts)
         verdict.counts["datagrams_lost_with_a_router" if is_routers else "datagrams_lost"] += 1
     verdict.counts.update(f"links_{state}" for _, _, state in hook.changes(lab))
