@@ -30,7 +30,7 @@ The routed part then ran once with the narrower clauses: seed 5, four users, 100
 |---|---|---|
 | 8 | `unwatched` | The judge's error. Each SYN came at least 0.26 s after the hook had closed the link. A later change dates a closing from when the routes may first have left. That doubt favours the product, but only with a warden, and the record was not judged again |
 | 4 | `unanswered`, while two taps were lost and the third was slow | Like [bug 3621](../bugs/open/3621-no-reset-while-two-taps-hang.md) |
-| 3 | `harmed` | [Bug 3722](../bugs/open/3722-ordinary-packets-lost-as-a-link-opens.md) |
+| 3 | `harmed` | [Bug 3722](../bugs/fixed/3722-ordinary-packets-lost-as-a-link-opens.md) |
 | 1 | `header_break` | [Bug 3721](../bugs/fixed/3721-an-owner-acknowledged-less-than-its-decoy.md) |
 | 1,082 | Ordinary datagrams lost, against 922 with no warden | Bug 3620 |
 

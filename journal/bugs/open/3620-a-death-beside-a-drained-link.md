@@ -1,9 +1,13 @@
 # Bug 3620: under overlapping faults, drains lose more ordinary packets (open)
 
-**Found by** the promise check's `routed` part, seed 1, with four users for 160 s and 33 faults, on three cores of a busy machine. Outside the routers' restarts, 607 ordinary datagrams were lost with a warden that drains, and 521 with none. Seed 2 lost 1,150 and 1,075. The bar is no more than with none. No decoy was heard.
+**Found by** the promise check's `routed` part, whose bar is no more lost datagrams with a warden than with none.
 
-**Likely cause,** which was not traced packet by packet. Of three links, one is drained. A tap that then dies carried half of the traffic, not a third, and all of that is lost until BFD notices. If it was the last open link, nothing passes until the hook has taken one back.
+**Cause.** Outside the routers' restarts, every lost datagram falls between a tap's death and BFD's notice. [The trace](../../runs/routed-losses.md) found three things in the difference:
 
-**What helps.** `may_drain = false` leaves every working link open. More links in a group make the share smaller. Neither was measured.
+- **The bug itself.** With one link of three drained, a tap that dies carried half of the traffic, not a third: about 250 datagrams for 180.
+- **Chance.** BFD takes 0.2 to 0.3 s, by where in its interval the tap dies. So runs in which no tap dies beside a drained link still differ by 5%, and the bar is then missed about every second time.
+- **The lab,** which reported some lost carriers a second late. That is mended.
 
-**Test.** `./run bench promises --part routed` fails when it happens. It takes too long for the tests.
+**Why it stays.** A drain puts that link's traffic on the others. A warden can make up for that only by acting before BFD does, and that [was tried and dropped](../../runs/routed-losses.md#attempts). `may_drain = false` avoids it, and more links in a group make it smaller.
+
+**Test.** `Warden.LeavesNoMoreTrafficOnALinkThanThereIsWithoutIt`, expected to fail.
