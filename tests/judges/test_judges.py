@@ -475,7 +475,6 @@ def test_a_parting_excuses_only_the_death_of_that_relays_flows(relay: str, secon
     assert flow_violations("owned", {"taken_over": [11 * S]}, faults=[fault]) == expected
 
 
-<<<<<<< Updated upstream
 IDLED = {"stalled": [12 * S], "server_fin": [87 * S], "client_fin": [88 * S]}
 LEFT = {"stalled": [12 * S], "client_gave_up": [87 * S], "client_fin": [87 * S],
         "server_fin": [88 * S]}
@@ -503,11 +502,11 @@ def test_only_its_own_script_excuses_a_long_silence(kind: str, events: Row, sile
     flow = facts(events | ({"taken_over": [11 * S]} if kind == "owned" else {}), silences=silences)
     verdict = judged(kind, [flow], proxy_flows={KEY: [logged]}, scripts={logged: script})
     assert list(verdict.violations) == expected
-=======
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3880")
 def test_a_handshake_that_a_routers_restart_ended_is_no_broken_fallback() -> None:
     restart = Fault(0, "router", "east", start_ns=10 * S, end_ns=11 * S, how="router-kill")
     events = {"missing_up": [10 * S], "server_rst": [12 * S], "bare_rst": [12 * S]}
     assert flow_violations("refused", events, heard=1, plan=Plan(Options(routed=True)),
                            faults=[restart]) == []
->>>>>>> Stashed changes
