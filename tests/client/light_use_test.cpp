@@ -62,6 +62,12 @@ TEST(LightUse, AChatBuysRoomForEachLineAndIsAnsweredInTime) {
   EXPECT_THAT(waits, testing::AllOf(testing::SizeIs(60), testing::Each(testing::Lt(2s))));
 }
 
+TEST(LightUse, ADecoyThatAChatCannotAffordIsNoReasonToSayThatItWaits) {
+  Messenger user({brief(), site({.host = "video.example", .download = 3'000'000})});
+  user.rates(1min, [&] { user.connection->ask(128, 128, [] {}); });
+  EXPECT_EQ(user.world.notices_of_saving, 0);
+}
+
 TEST(LightUse, ASilentConnectionIsHeardLessOftenUntilItIsUsed) {
   Messenger user({brief(), large()});
   EXPECT_LT(user.rates(7min).flows_a_second, 0.25);

@@ -50,6 +50,10 @@ bool is_known(const std::shared_ptr<Decoy>& decoy) {
   return decoy->has_worked() && !decoy->is_down();
 }
 
+bool is_light(const std::shared_ptr<Decoy>& decoy) {
+  return is_known(decoy) && mean_bytes(decoy) <= kLightVisit;
+}
+
 // Its next visit has room upward for a frame or two.
 bool speaks_at_once(const Decoy& decoy) {
   const Deck& deck = decoy.deck();
@@ -174,12 +178,11 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
   if (auto pick = relieve_seat(turn)) {
     return pick;
   }
-  const size_t affordable =
-      turn.can_wait ? dispatcher_.affordable(turn.decoys, now).size() : turn.decoys.size();
-  const bool datagrams_wait = affordable == 0 && !parts_.shortage.is_hopeless() &&
+  const Decoys affordable = turn.can_wait ? dispatcher_.affordable(turn.decoys, now) : turn.decoys;
+  const bool datagrams_wait = affordable.empty() && !parts_.shortage.is_hopeless() &&
                               session_->calls.can_wait(now) && session_->calls.needs_room(now);
   saves_data_ =
-      affordable < turn.decoys.size() && (session_->tunnel->unsent() > 0 || datagrams_wait);
+      affordable.size() < turn.decoys.size() && std::ranges::none_of(affordable, is_light) && (session_->tunnel->unsent() > 0 || datagrams_wait);
   waits_for_port_ = false;
   for (const auto purpose :
        {&TunnelPlanner::carry_datagrams, &TunnelPlanner::carry_streams, &TunnelPlanner::listen}) {
