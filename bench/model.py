@@ -34,7 +34,7 @@ def _user(options: Options, profiles: dict[str, Path]) -> Line:
             "round_trip_ms": round_trip(TO_ORIGIN),
             "decoys": [{"profile": str(profiles[decoy.name]), "gated": gated(best(decoy)),
                         "round_trip_ms": round_trip(plan.tap_to_decoy(best(decoy)))}
-                       for decoy in plan.decoys]}
+                       for decoy in plan.decoys if decoy.name in profiles]}
 
 
 def users(options: Options, count: int, profiles: dict[str, Path]) -> list[Line]:
