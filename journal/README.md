@@ -15,6 +15,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### A relay's speed
 
+- [Cheaper load](decisions/cheaper-load.md)
 - [What a page costs the client's core](decisions/client-cost.md)
 - [A flatter speaking flow, and the relay's own time](decisions/flat-flow.md)
 - [Building the relay by a profile](decisions/guided-build.md)
@@ -74,6 +75,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A bed of sites whose connections last](decisions/lasting-bed.md)
 - [Which of the operator's warnings became defaults](decisions/operator-warnings.md)
 - [Telling the price](decisions/prices.md)
+- [A station keeps the profile version that its users read](decisions/profile-version.md)
 - [The operator's "no" is one log that only grows](decisions/refusals.md)
 - [Upgrading a relay without waiting](decisions/relay-swap.md)
 - [Rolling a restart](decisions/rolling-restarts.md)
@@ -204,11 +206,13 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Taps
 
+- [Where the routed lab loses ordinary packets](runs/routed-losses.md)
 - [The tap's past runs](runs/tap-past-runs.md)
 
 ### Testing
 
 - [The checks after the fixes of 0.5.0's bugs](runs/check-after-the-fixes.md)
+- [The promise check and the simulator, after the warden and long connections](runs/check-after-the-warden.md)
 - [A check of the tests that changed with final errors and queued paths](runs/check-of-tests-after-final-errors.md)
 - [A check of the tests that changed with the warden, queues and long connections](runs/check-of-tests-after-the-warden.md)
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)

@@ -125,7 +125,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1900: a departed user keeps a newcomer off a full relay (open, for 30 s)](open/1900-a-departed-user-is-spared.md)
 - [Bug 2003: idle tunnels keep a new user out for a minute (open)](open/2003-idle-tunnels-keep-newcomers-out.md)
 - [Bug 2026: a late resolver costs minutes on a network with only IPv6 (open)](open/2026-a-late-resolver-delays-the-nat64.md)
-- [Bug 2046: the upgrade stops a station with one tap for 270 s (open)](open/2046-upgrade-of-a-lone-tap.md)
 - [Bug 2100: a successor aborted a sound flow on a guess (narrowed)](open/2100-a-successor-aborts-on-a-guess.md)
 - [Bug 2101: a first owner's timestamp fitted no socket (open)](open/2101-a-break-in-a-timestamp.md)
 - [Bug 2180: an open page takes the whole ration of addresses (open)](open/2180-an-open-page-takes-the-ration-of-addresses.md)
@@ -137,10 +136,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)
 - [Bug 3620: under overlapping faults, drains lose more ordinary packets (open)](open/3620-a-death-beside-a-drained-link.md)
-- [Bug 3621: dead flows drew no reset while two taps of three hung (open)](open/3621-no-reset-while-two-taps-hang.md)
+- [Bug 3621: a dead flow draws no reset through a slow tap (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
-- [Bug 3722: ordinary flows lost packets as a warden opened a link (open)](open/3722-ordinary-packets-lost-as-a-link-opens.md)
+- [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
 
 ## Fixed
 
@@ -827,6 +826,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2043: `recover` gives advice that cannot work](fixed/2043-recover-advises-a-relay.md)
 - [Bug 2044: the check refuses a sound CUBIC site without SACK](fixed/2044-a-sound-site-without-sack.md)
 - [Bug 2045: the first survey after the upgrade lists a site that was unlisted by hand](fixed/2045-the-upgrade-relists.md)
+- [Bug 2046: the upgrade stopped a station with one tap for 270 s](fixed/2046-upgrade-of-a-lone-tap.md)
 - [Bug 2120: a shard miscounted its streams after some had given way](fixed/2120-streams-that-gave-way-are-miscounted.md)
 - [Bug 2121: absent users were shed for someone who was refused all the same](fixed/2121-shed-for-one-who-is-refused.md)
 - [Bug 2122: a leftover that lacked only its FIN never gave way](fixed/2122-a-lone-fin-never-gives-way.md)
@@ -867,3 +867,5 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3700: the visitors' lookups passed for a leak](fixed/3700-the-visitors-lookups-passed-for-a-leak.md)
 - [Bug 3720: a session that BIRD lacks kept the hook from taking any link back](fixed/3720-a-deleted-session-stopped-the-hook.md)
 - [Bug 3721: an owner acknowledged less than its decoy had, and the flow hung](fixed/3721-an-owner-acknowledged-less-than-its-decoy.md)
+- [Bug 3722: ordinary flows lost packets as a warden opened a link](fixed/3722-ordinary-packets-lost-as-a-link-opens.md)
+- [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
