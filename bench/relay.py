@@ -159,6 +159,8 @@ def main() -> int:
     arguments.add_argument("--persona", choices=("libcurl", "chromium"), default="libcurl")
     arguments.add_argument("--surveyed", action="store_true",
                            help="pages by the surveyed sites, as Chromium")
+    arguments.add_argument("--idle-users", type=int, default=0,
+                           help="beside the pages, each with a silent connection")
     arguments.add_argument("--first-rate", type=float, default=15, help="a light load of pages")
     arguments.add_argument("--rates", type=float, nargs="+", help="to try, in place of the search")
     arguments.add_argument("--slow", action="store_true",

@@ -86,7 +86,7 @@ class Search:
 
 
 def _search(rig: PagesRig, args: Namespace, taps: int) -> Search:
-    rig.is_profiled = args.profile
+    rig.is_profiled, rig.idle_users = args.profile, args.idle_users
     search = Search([_step(rig, rate) for rate in args.rates or [args.first_rate]],
                     args.relays * args.shards_each)
     while not args.rates and (rate := search.next_rate()):

@@ -36,6 +36,8 @@ _JOINS_PER_PAGE, _MOST_JOINS = 3, 90
 _FIRST_JOINS, _FIRST_JOINS_PER_SECOND = 100, 30
 _CLIENT_ASKS_FOR, _LONGEST_JOINING = 10, 60
 _LONGEST_REST = 8
+# A client listens more often for so long after its last message.
+_ATTENTIVE_SECONDS = 20
 _DIRECT_PER_CORE = 6
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
@@ -115,6 +117,8 @@ class PagesRig:
         self._crowd = Crowd(lab)
         self._wired = 0
         self.is_profiled = False
+        # Each keeps one silent connection open beside the pages.
+        self.idle_users = 0
         # Of a tap that has several queues, by its interfaces.
         self.port_threads: dict[str, list[int]] = {}
         self._direct: dict[int, float] = {}
@@ -188,6 +192,12 @@ class PagesRig:
         time.sleep(1)
         self._wait_for_rest(rate)
 
+    def _start_idlers(self, users: list[int]) -> None:
+        if users:
+            self._join(users, _MOST_JOINS)
+            self._order("idle", users, repeat(_MOST_JOINS))
+            time.sleep(_ATTENTIVE_SECONDS - FILLING_SECONDS)
+
     def _load_directly(self, pages: int) -> None:
         """Slowly and alone, since a busy lab would make the baseline longer."""
         if new := [page for page in range(pages) if page not in self._direct]:
@@ -211,8 +221,10 @@ class PagesRig:
         # The counted pages are the same ones in every step, and more.
         users = [*range(counted, count), *range(counted)]
         strangers = list(range(count, count + round(newcomers * _STEP_SECONDS)))
-        self._wire_up(count + len(strangers))
+        active = count + len(strangers)
+        self._wire_up(active + self.idle_users)
         self._load_directly(counted if patience else 0)
+        self._start_idlers(list(range(active, active + self.idle_users)))
         self._join(users, rate)
         wire, missed = self._crowd.wire_bytes(), self._missed()
         start = time.time() + 0.3
@@ -255,6 +267,9 @@ class PagesRig:
         won = sum(count for name, count in outcomes.items() if '"won"' in name)
         loaded = sum(load.bytes for load in loads)
         failures = Counter(filter(None, errors))
+        if cut := self.idle_users + len(self._crowd.loads("chat")) - sum(
+                not line.error for line in self._crowd.loads("first line")):
+            failures["an idle user's connection"] = cut
         if failures or won < 0.98 * sum(outcomes.values()):
             reasons = {name.split('"')[3] or "won": int(count)
                        for name, count in outcomes.items() if count}

@@ -5,7 +5,7 @@
 
 namespace refract::crowd {
 
-// A messenger. It keeps one connection, sends a line on it every five seconds and awaits the echo.
+// A messenger. It keeps one connection, sends a line on it at each interval and awaits the echo.
 // If the connection fails, the next line dials another.
 class Chat {
  public:
@@ -13,9 +13,10 @@ class Chat {
   // first echo, and "chat" for the connection itself, which only ends in an error.
   using Report = std::function<void(const char* kind, Instant start, std::string_view error)>;
 
-  Chat(sim::Timeline& timeline, Dial dial, Duration patience, Report report)
+  Chat(sim::Timeline& timeline, Dial dial, Duration interval, Duration patience, Report report)
       : timeline_(timeline),
         dial_(std::move(dial)),
+        interval_(interval),
         patience_(patience),
         report_(std::move(report)) {
     speak();
@@ -27,7 +28,7 @@ class Chat {
   static constexpr size_t kLine = 200;
 
   void speak() {
-    timeline_.after(5s, [this] { speak(); });
+    timeline_.after(interval_, [this] { speak(); });
     if (!unanswered_.empty() && unanswered_.front() + patience_ <= timeline_.now()) {
       talk_->hang_up();
       fail("timed out");
@@ -60,6 +61,7 @@ class Chat {
 
   sim::Timeline& timeline_;
   Dial dial_;
+  Duration interval_;
   Duration patience_;
   Report report_;
   std::shared_ptr<Talk> talk_;

@@ -4,7 +4,8 @@
 //   UNIX_TIME ADDRESS join NUMBER      starts the user's client, or a new one in its place
 //   UNIX_TIME ADDRESS page NUMBER      loads the page of that number through it
 //   UNIX_TIME ADDRESS direct NUMBER    loads that page without it
-//   UNIX_TIME ADDRESS chat NUMBER      starts a messenger behind the client
+//   UNIX_TIME ADDRESS chat NUMBER      starts a messenger behind the client, with a line every 5 s
+//   UNIX_TIME ADDRESS idle NUMBER      starts one that falls silent after its first line
 //
 // Each load ends with a line of JSON, and so does a join once a relay has answered.
 
@@ -89,7 +90,8 @@ class Crowd {
     std::string verb;
     uint64_t number = 0;
     if (!(std::istringstream(line) >> at >> address >> verb >> number) ||
-        (verb != "join" && verb != "page" && verb != "direct" && verb != "chat")) {
+        (verb != "join" && verb != "page" && verb != "direct" && verb != "chat" &&
+         verb != "idle")) {
       throw Error("'{}' is not an order", line);
     }
     kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
@@ -98,10 +100,10 @@ class Crowd {
             wire_ != nullptr ? wire_->join(memory_, user)
                              : std::make_unique<User>(memory_, kernel_, user));
         joiner.joined = [=, this] { print({verb, number, at}, 0, {}); };
-      } else if (verb == "chat") {
+      } else if (verb == "chat" || verb == "idle") {
         chats_.emplace_back(kernel_.timeline(),
                             std::bind_front(&Proxy::dial, users_.at(user).back().get()),
-                            web::from_seconds(settings_.patience),
+                            verb == "chat" ? 5s : 1h, web::from_seconds(settings_.patience),
                             [=, this](const char* kind, Instant start, std::string_view error) {
                               print({kind, number, kernel_.calendar(start)}, 0, error);
                             });
