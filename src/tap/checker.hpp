@@ -46,6 +46,13 @@ class Checker {
   void handle_copy(const HelloCopy& copy, Instant now, WallTime wall);
 
   [[nodiscard]] bool has_backlog() const { return waiting_.size() > 0; }
+  // Eight checks cost as much as one. So where hellos come fast, they should wait briefly for
+  // company. Only a tunnel's first flow has a tag, and no token waits.
+  [[nodiscard]] bool awaits_company(Instant now) const {
+    constexpr size_t kEnough = 8;
+    constexpr Duration kLongest = 250us;
+    return has_backlog() && waiting_.size() < kEnough && now - waiting_[0].time < kLongest;
+  }
   // Checks one batch, the newest first: under overload the oldest would all be just too late.
   void check_batch(Instant now, WallTime wall);
 

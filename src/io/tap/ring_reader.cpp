@@ -34,18 +34,25 @@ RingReader::RingReader(std::vector<Descriptor> rings, bool& sleeps, Take take)
 
 int RingReader::read() { return ring_buffer__consume(reader_.get()); }
 
-int RingReader::await(std::chrono::milliseconds patience) {
+int RingReader::read_after_nap() {
+  std::this_thread::sleep_for(kNap);
+  return read();
+}
+
+bool RingReader::is_busy() {
   if (const Instant time = boot_now(); time >= period_end_) {
     taken_before_ = time < period_end_ + kPeriod ? taken_ : 0;
     taken_ = 0;
     period_end_ = time + kPeriod;
   }
-  const bool is_busy = std::max(taken_, taken_before_) > kManyInAPeriod;
-  for (int naps = 0; is_busy && naps < kNaps; ++naps) {
-    if (const int count = read(); count > 0) {
+  return std::max(taken_, taken_before_) > kManyInAPeriod;
+}
+
+int RingReader::await(std::chrono::milliseconds patience) {
+  for (int naps = 0; is_busy() && naps < kNaps; ++naps) {
+    if (const int count = naps == 0 ? read() : read_after_nap(); count > 0) {
       return count;
     }
-    std::this_thread::sleep_for(kNap);
   }
   std::atomic_ref(sleeps_).store(true);
   int count = read();

@@ -19,8 +19,12 @@ class RingReader {
   RingReader(std::vector<Descriptor> rings, bool& sleeps, Take take);
   RingReader(const RingReader&) = delete;
 
-  // Both take all there is, and return how many.
+  // Whether hellos have lately come so fast that it looks for them itself.
+  bool is_busy();
+
+  // These take all there is, and return how many.
   int read();
+  int read_after_nap();
   // Waits up to `patience` for the first.
   int await(std::chrono::milliseconds patience);
 

@@ -41,6 +41,9 @@ void CheckerThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "checker");
   while (!stop.stop_requested()) {
     checker_.has_backlog() ? ring_.read() : ring_.await(100ms);
+    while (ring_.is_busy() && checker_.awaits_company(boot_now())) {
+      ring_.read_after_nap();
+    }
     if (const auto keys = new_keys_.take()) {
       checker_.set_keys(*keys);
     }
