@@ -97,6 +97,11 @@ groups:
         for: 10m
         annotations:
           summary: "{{ $labels.instance }} loses frames of its link. Check its ports' MTU, counters and cabling."
+      - alert: RefractTapSharesProcessors
+        expr: count by (instance) (rate(refract_tap_processor_packets_total{from="relays"}[5m]) > 10000 and ignoring (from) rate(refract_tap_processor_packets_total{from="link"}[5m]) > 1000)
+        for: 10m
+        annotations:
+          summary: "On {{ $labels.instance }} the link's frames wait behind relays' packets. Give the backplane's queues processors of their own."
       - alert: RefractRelayNearCapacity
         expr: refract_relay_load > 0.8
         for: 10m

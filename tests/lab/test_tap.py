@@ -64,6 +64,15 @@ def test_every_hello_is_counted_and_every_frame_arrives(rig: Rig) -> None:
     assert result["tags_found"] > 0 and result["tokens_found"] > 0
 
 
+def test_each_queues_frames_are_counted_on_its_processor(rig: Rig) -> None:
+    before = rig.metrics()
+    result = rig.play("tap", **LIGHT)
+    names = (f'refract_tap_processor_packets_total{{processor="{cpu}",from="link"}}'
+             for cpu in rig.cpus)
+    gains = [rig.metric(name) - before.get(name, 0) for name in names]
+    assert sum(gains) == result["sent"] and all(gains)
+
+
 def test_the_rig_notices_a_link_that_loses_frames(rig: Rig) -> None:
     result = rig.play("bare", **LIGHT)
     assert result["missing"] == result["sent"] > 0

@@ -11,6 +11,8 @@ WON = 'refract_relay_handoffs_total{outcome="won"}'
 FOLLOWED, TAKEN = (f'refract_relay_decoy_{what}_total{{decoy="news"}}'
                    for what in ("followed", "won"))
 SHED = 'refract_tap_shed_total{reason="%s"}'
+ON = 'refract_tap_processor_packets_total{processor="%d", from="%s"}'
+FAST = "0+6000000x420"
 SETTINGS = 'refract_settings_info{node="%s", fleet="%s", state="%s"}'
 BUILD = 'refract_build_info{instance="%s", version="%s"}'
 # Each has a sample a minute for seven hours, of which the last half hour may differ.
@@ -33,6 +35,8 @@ NOBODY = {WON: ENDS, FOLLOWED: ENDS, TAKEN: ENDS}
     ({'refract_ready{instance="older"}': "1x420"}, ["VersionsDiffer"]),
     (NOBODY | {"refract_stopped": "0x390 1x30", SHED % "withheld": STEADY}, ["Stopped"]),
     ({SHED % "too_old": STEADY}, ["TapShedsHellos"]),
+    ({ON % (0, "link"): FAST, ON % (1, "relays"): FAST, ON % (1, "link"): STEADY}, []),
+    ({ON % (0, "link"): FAST, ON % (0, "relays"): FAST}, ["TapSharesProcessors"]),
     ({'refract_relay_tap_silent{tap="a"}': "1x420"}, ["TapSilent"]),
     ({'refract_relay_tap_silent{tap="a"}': "1x420", 'refract_warden_stands_in{tap="a"}': "1x420",
       'refract_warden_link{tap="a", state="closed"}': "1x420"}, ["LinkHeldClosed"]),

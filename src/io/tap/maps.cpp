@@ -155,16 +155,13 @@ std::vector<Descriptor> Maps::replace_rings() const {
   return rings;
 }
 
-tap::Counters Maps::counters() const {
+std::vector<tap::Counters> Maps::counters() const {
   std::vector<tap::Scratch> each(libbpf_num_possible_cpus());
   const uint32_t key = 0;
   checked(bpf_map_lookup_elem(fd("scratch"), &key, each.data()), "read the counters");
-  tap::Counters total;
-  for (const tap::Scratch& scratch : each) {
-    std::ranges::transform(total.values, scratch.counters.values, total.values.begin(),
-                           std::plus{});
-  }
-  return total;
+  std::vector<tap::Counters> counters(each.size());
+  std::ranges::transform(each, counters.begin(), &tap::Scratch::counters);
+  return counters;
 }
 
 }  // namespace refract::io

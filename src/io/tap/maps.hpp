@@ -31,8 +31,8 @@ class Maps {
   // New rings for hellos, in place of a former daemon's.
   [[nodiscard]] std::vector<Descriptor> replace_rings() const;
 
-  // Summed over the processors.
-  [[nodiscard]] tap::Counters counters() const;
+  // Each processor's.
+  [[nodiscard]] std::vector<tap::Counters> counters() const;
 
  private:
   template <typename T>

@@ -68,6 +68,27 @@ constexpr std::array<Row, static_cast<size_t>(Count::kCounts)> kRows{{
     {Count::kReplayed, kRejected, "replayed"},
 }};
 
+void report_path(std::span<const tap::Counters> processors, Metrics& metrics) {
+  for (const Row& row : kRows) {
+    uint64_t sum = 0;
+    for (const tap::Counters& counters : processors) {
+      sum += counters[row.count];
+    }
+    row.family.add(metrics, sum, row.label);
+  }
+  // These show how the queues are spread, and whether the link's frames wait behind relays'.
+  for (size_t number = 0; number < processors.size(); ++number) {
+    for (const auto& [from, count] :
+         {std::pair{"link", Count::kPackets}, std::pair{"relays", Count::kEmitted}}) {
+      if (const uint64_t packets = processors[number][count]; packets != 0) {
+        metrics.counter("refract_tap_processor_packets_total", "Packets on each processor.",
+                        static_cast<double>(packets),
+                        {{"processor", std::to_string(number)}, {"from", from}});
+      }
+    }
+  }
+}
+
 void report_checkers(std::span<const CheckerCounts> checkers, Metrics& metrics) {
   const auto total = [&](uint64_t CheckerCounts::* field) {
     uint64_t sum = 0;
@@ -104,12 +125,10 @@ void report_checkers(std::span<const CheckerCounts> checkers, Metrics& metrics) 
 
 }  // namespace
 
-void report_tap(const tap::Counters& path, std::span<const CheckerCounts> checkers,
+void report_tap(std::span<const tap::Counters> processors, std::span<const CheckerCounts> checkers,
                 const tap::HousekeepingCounts& housekeeping, uint64_t card_drops,
                 Metrics& metrics) {
-  for (const Row& row : kRows) {
-    row.family.add(metrics, path[row.count], row.label);
-  }
+  report_path(processors, metrics);
   kLinkDrops.add(metrics, card_drops, "card");
   report_checkers(checkers, metrics);
   const auto gauge = [&](const char* name, const char* help, uint64_t value) {

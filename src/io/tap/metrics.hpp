@@ -6,7 +6,8 @@
 
 namespace refract::io {
 
-void report_tap(const tap::Counters& path, std::span<const tap::CheckerCounts> checkers,
+void report_tap(std::span<const tap::Counters> processors,
+                std::span<const tap::CheckerCounts> checkers,
                 const tap::HousekeepingCounts& housekeeping, uint64_t card_drops, Metrics& metrics);
 
 }  // namespace refract::io
