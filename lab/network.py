@@ -21,6 +21,8 @@ INTERNET_MAC = "02:00:00:00:00:01"
 BACKPLANE_MTU = 3400
 UPLINK = "eth0"
 TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE = "west", "east", "backplane"
+# On which each of those receives, by a flow's hash. A veth has room for one for each processor.
+_TAP_QUEUES = min(4, os.cpu_count() or 1)
 BLOCKED_NAME = "blocked.example"
 DOMESTIC_NAME = "domestic.example"  # on the censor's own machine, so only clients reach it
 # Of a cable's end at its simulator or router. No host has so many interfaces.
@@ -90,7 +92,8 @@ def _plug(lab: Lab, fabric: str) -> None:
                 f" netns {lab.namespace(host)}"
             )
             if host in lab.plan.taps:
-                offloads.append(f"ethtool -K {cable.port} gro on")
+                offloads += [f"ethtool -K {cable.port} gro on",
+                             f"ethtool -L {cable.port} tx {_TAP_QUEUES}"]
     set_up(lab, fabric, {"ipv6.conf.default.disable_ipv6": 1}, commands, offloads)
 
 
@@ -151,6 +154,8 @@ def _configure(lab: Lab, host: Host) -> None:
         commands.append(f"link set {cable.interface} arp {arp} up")
     # Frames must reach the simulator as they would a wire: whole, and with their checksums.
     offloads = [f"ethtool -K {cable.interface} tx off tx-udp-segmentation off" for cable in cables]
+    if host in lab.plan.taps:
+        offloads += [f"ethtool -L {cable.interface} rx {_TAP_QUEUES}" for cable in cables]
     forwards = int(host in (lab.plan.censor, *lab.plan.routers))
     system = lab.plan.system(host)
     sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards}

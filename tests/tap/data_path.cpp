@@ -1,10 +1,14 @@
 #include "tap/data_path.hpp"
 
+#include <linux/if_packet.h>
 #include <pcap/pcap.h>
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <atomic>
+#include <barrier>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "io/station/boot_clock.hpp"
@@ -17,6 +21,31 @@
 namespace refract::tap::test {
 namespace {
 
+void run_on(int cpu) {
+  cpu_set_t one;
+  CPU_ZERO(&one);
+  CPU_SET(cpu, &one);
+  sched_setaffinity(0, sizeof one, &one);
+}
+
+// Calls `serve` for each queue at the same moment, on the next of the processors.
+template <typename Serve>
+void serve_at_once(std::span<const QueueFrames> queues, const cpu_set_t& processors, Serve serve) {
+  std::atomic<size_t> awaited = queues.size();
+  std::vector<std::jthread> threads;
+  for (int cpu = 0; threads.size() < queues.size(); cpu = (cpu + 1) % CPU_SETSIZE) {
+    if (CPU_ISSET(cpu, &processors)) {
+      threads.emplace_back([&, cpu, queue = threads.size()] {
+        run_on(cpu);
+        for (--awaited; awaited > 0;) {
+          std::this_thread::yield();
+        }
+        serve(queues[queue]);
+      });
+    }
+  }
+}
+
 class NativePath : public DataPath {
  public:
   [[nodiscard]] const Tables& tables() const override { return memory_.get(); }
@@ -26,6 +55,25 @@ class NativePath : public DataPath {
   Effects send(Interface from, ByteView frame) override {
     path_.handle_frame(from, frame, now_ += 1us);
     return std::exchange(effects_, {});
+  }
+
+  Effects send_at_once(std::span<const QueueFrames> queues) override {
+    cpu_set_t processors;
+    sched_getaffinity(0, sizeof processors, &processors);
+    Effects effects;
+    std::mutex mutex;
+    serve_at_once(queues, processors, [&](const QueueFrames& frames) {
+      SoftPath own(
+          memory_.get(), [](uint32_t, const HelloCopy&) { return true; },
+          [&](Interface to, ByteView frame) {
+            const std::scoped_lock lock(mutex);
+            effects.to(to).push_back(to_bytes(frame));
+          });
+      for (const auto& [from, frame] : frames) {
+        own.handle_frame(from, frame, now_);
+      }
+    });
+    return effects;
   }
 
  private:
@@ -51,7 +99,8 @@ io::Devices make_sealed_devices() {
     echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6
     ip link set lo up
     for name in west east back; do
-      ip link add $name mtu 3400 up type veth peer name $name-far mtu 3400
+      ip link add $name mtu 3400 numrxqueues 64 numtxqueues 1 up type veth \
+        peer name $name-far mtu 3400 numrxqueues 1 numtxqueues 64
       ip link set $name-far up
     done
     # The backplane's port is then a bond whose first way has failed.
@@ -86,6 +135,12 @@ class FarEnd {
   }
   FarEnd(const FarEnd&) = delete;
   ~FarEnd() { pcap_close(handle_); }
+
+  // A frame then takes the queue of the processor that sends it, and no capture here sees it.
+  void pick_queues_by_processor(int on) {
+    io::checked(setsockopt(pcap_fileno(handle_), SOL_PACKET, PACKET_QDISC_BYPASS, &on, sizeof on),
+                "set a socket's option");
+  }
 
   void send(ByteView frame) {
     io::checked(pcap_inject(handle_, frame.data(), frame.size()), "send a frame");
@@ -138,11 +193,8 @@ class KernelPath : public DataPath {
     zero(memory.notes);
     zero(memory.shelves);
     // With one processor, all that a frame causes is ahead of the next frame in every queue.
-    cpu_set_t one;
-    CPU_ZERO(&one);
-    CPU_SET(sched_getcpu(), &one);
     sched_getaffinity(0, sizeof all_, &all_);
-    sched_setaffinity(0, sizeof one, &one);
+    run_on(sched_getcpu());
   }
   ~KernelPath() override { sched_setaffinity(0, sizeof all_, &all_); }
 
@@ -153,17 +205,40 @@ class KernelPath : public DataPath {
   Effects send(Interface from, ByteView frame) override {
     Effects effects;
     end(from).send(frame);
+    gather(effects);
+    effects.hellos = std::exchange(kernel_.hellos, {});
+    return effects;
+  }
+
+  Effects send_at_once(std::span<const QueueFrames> queues) override {
+    Effects effects;
+    std::mutex mutex;
+    std::barrier all_sent(std::ssize(queues));
+    std::ranges::for_each(kernel_.ends, [](FarEnd& each) { each.pick_queues_by_processor(1); });
+    serve_at_once(queues, all_, [&](const QueueFrames& frames) {
+      for (const auto& [from, frame] : frames) {
+        end(from).send(frame);
+      }
+      all_sent.arrive_and_wait();
+      const std::scoped_lock lock(mutex);
+      gather(effects);
+    });
+    std::ranges::for_each(kernel_.ends, [](FarEnd& each) { each.pick_queues_by_processor(0); });
+    kernel_.hellos.clear();
+    return effects;
+  }
+
+ private:
+  // All that this processor's frames have caused.
+  void gather(Effects& effects) {
     await_marker(Interface::kClient, Interface::kDecoy, effects);
     await_marker(Interface::kDecoy, Interface::kClient, effects);
     while (auto datagram = end(Interface::kBackplane).receive()) {
       effects.to_backplane.push_back(*datagram);
     }
     kernel_.ring.read();
-    effects.hellos = std::exchange(kernel_.hellos, {});
-    return effects;
   }
 
- private:
   FarEnd& end(Interface interface) { return kernel_.ends[static_cast<size_t>(interface)]; }
 
   void await_marker(Interface from, Interface to, Effects& effects) {

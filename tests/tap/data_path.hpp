@@ -21,6 +21,9 @@ struct Effects {
   }
 };
 
+// The frames that come in by one queue.
+using QueueFrames = std::vector<std::pair<Interface, Bytes>>;
+
 // A data path whose memory is all zeros.
 class DataPath {
  public:
@@ -31,6 +34,9 @@ class DataPath {
   [[nodiscard]] virtual Instant now() const = 0;
   virtual void wait(Duration time) = 0;
   virtual Effects send(Interface from, ByteView frame) = 0;
+  // Each queue has a processor of its own, as far as there are enough. No hellos are returned.
+  // More than 200 frames for one port might overflow it.
+  virtual Effects send_at_once(std::span<const QueueFrames> queues) = 0;
 };
 
 std::unique_ptr<DataPath> native_path();
