@@ -34,7 +34,7 @@ def _threads_of_programs(lab: Lab) -> dict[str, list[int]]:
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError, KeyError):
             part = parts[(process / "ns/net").stat().st_ino]
-            # It takes whatever the tap leaves of its cores.
+            # It spins on the tap's cores.
             if (process / "comm").read_text() != "tap-replay\n":
                 threads[part] += map(int, os.listdir(process / "task"))
     return {part: threads[part] for part in hosts}
@@ -49,9 +49,8 @@ def _run_time(thread: int) -> float:
 class PartTimes:
     """From its construction. A thread's time includes the kernel's work that interrupted it."""
 
-    def __init__(self, lab: Lab, kernel_threads: Mapping[str, Iterable[int]],
-                 cores: Mapping[str, Iterable[int]]) -> None:
-        self._threads = {**kernel_threads, **_threads_of_programs(lab)}
+    def __init__(self, lab: Lab, cores: Mapping[str, Iterable[int]]) -> None:
+        self._threads = _threads_of_programs(lab)
         self._cores = cores
         self._since, self._before = time.monotonic(), self._read()
 

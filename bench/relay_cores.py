@@ -9,7 +9,7 @@ import socket
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterable, Sequence
+from typing import Callable, Iterable, Sequence
 
 from bench.affinity import confined_to
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
@@ -79,12 +79,18 @@ def _poll(lab: Lab, host: Host | str, interface: str, every_us: int,
           f"echo {idle_polls} > {device}/napi_defer_hard_irqs")
 
 
+def _send_blank(port: str) -> None:
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as raw:
+        raw.sendto(bytes(60), (port, 0))
+
+
 def poll_on_cores(lab: Lab, host: Host, interface: str, every_us: int, cores: Sequence[int],
-                  peer: Host | str, port: str) -> None:
+                  peer: Host | str, port: str,
+                  send: Callable[[str], object] = _send_blank) -> None:
     """A queue for each core. `port` is the far end of the interface, at `peer`.
 
     Polling stays for good on the core that a queue's first frame came from, so the link must be
-    quiet until then.
+    quiet until then. `send` makes that frame.
     """
     _poll(lab, host, interface, every_us)
     for queue, core in enumerate(cores):
@@ -92,39 +98,30 @@ def poll_on_cores(lab: Lab, host: Host, interface: str, every_us: int, cores: Se
         if len(cores) > 1:
             shell(lab, peer, f"echo {mask_of([core])} > {senders}")
         with confined_to([core]), lab.inside(peer):
-            with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as raw:
-                raw.sendto(bytes(60), (port, 0))
+            send(port)
         if len(cores) > 1:
             shell(lab, peer, f"echo 0 > {senders}")
-
-
-def start_threads(lab: Lab, host: Host | str, interface: str) -> list[int]:
-    """Gives each receive queue a thread, and returns them in the order of the queues."""
-    def threads() -> set[int]:
-        rows = map(str.split, run(["ps", "-o", "pid=,comm=", "--ppid", 2]).splitlines())
-        return {int(row[0]) for row in rows if row[1].startswith(f"napi/{interface}"[:15])}
-
-    def napi_id(pid: int) -> int:
-        return int(Path(f"/proc/{pid}/comm").read_text().rpartition("-")[2])
-
-    before = threads()
-    shell(lab, host, f"echo 1 > /sys/class/net/{interface}/threaded")
-    return sorted(threads() - before, key=napi_id)
 
 
 def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
                     cores: Sequence[int], idle_polls: int = FOR_EVER) -> set[int]:
     """Returns the threads, one for each queue."""
+    def threads() -> set[int]:
+        rows = map(str.split, run(["ps", "-o", "pid=,comm=", "--ppid", 2]).splitlines())
+        return {int(row[0]) for row in rows if row[1].startswith(f"napi/{interface}"[:15])}
+
     _poll(lab, host, interface, every_us, idle_polls)
-    started = start_threads(lab, host, interface)
-    for pid in started:
+    before = threads()
+    shell(lab, host, f"echo 1 > /sys/class/net/{interface}/threaded")
+    started = threads() - before
+    for pid in sorted(started):
         # XDP picks the next queue by its core, so a thread that moved would reorder frames.
         core = min(cores, key=_threads_on.__getitem__)
         _threads_on[core] += 1
         os.sched_setaffinity(pid, [core])
         # A veth's ring holds 256 frames, and overflows if its thread waits behind a program.
         os.setpriority(os.PRIO_PROCESS, pid, -20)
-    return set(started)
+    return started
 
 
 def deepen(lab: Lab, host: Host | str, interface: str) -> None:
@@ -132,17 +129,18 @@ def deepen(lab: Lab, host: Host | str, interface: str) -> None:
     shell(lab, host, f"tc qdisc add dev {interface} root pfifo limit 4096")
 
 
-def set_queues(lab: Lab, host: Host, interface: str, peer: str, port: str, count: int) -> None:
+def set_queues(lab: Lab, host: Host, interface: str, peer: str, port: str, inward: int,
+               outward: int) -> None:
     """At both ends of a wire, since a veth hands each queue's frames to its peer's same queue."""
-    for end, name in ((host.name, interface), (peer, port)):
-        shell(lab, end, f"ethtool -L {name} rx {count} tx {count}")
+    shell(lab, host, f"ethtool -L {interface} rx {inward} tx {outward}")
+    shell(lab, peer, f"ethtool -L {port} rx {outward} tx {inward}")
 
 
 def set_relay_apart(lab: Lab, relay: Host, cores: Cores) -> None:
     """Its ports are received on its own cores, and the link simulators' ends on the others."""
     for interface, fabric, every_us in ((UPLINK, INTERNET, LAZY),
                                         (BACKPLANE_INTERFACE, BACKPLANE, PROMPT)):
-        set_queues(lab, relay, interface, fabric, relay.name, len(cores.measured))
+        set_queues(lab, relay, interface, fabric, relay.name, *2 * [len(cores.measured)])
         poll_on_cores(lab, relay, interface, every_us, cores.measured, fabric, relay.name)
         for thread in poll_in_threads(lab, fabric, relay.name, every_us // 2, cores.others):
             # The relay's frames can wait in a queue. A tap's cannot, so its far ends go first.
@@ -158,8 +156,9 @@ def tap_ports(tap: Host) -> list[tuple[str, str, str]]:
 
 
 def set_tap_apart(lab: Lab, tap: Host, cores: Cores) -> None:
-    """Likewise, but a port is polled only while frames keep coming, as there may be many taps."""
+    """Likewise, but by one queue, and only while frames keep coming, as there may be many taps."""
     for interface, fabric, port in tap_ports(tap):
+        set_queues(lab, tap, interface, fabric, port, 1, 1)
         poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
         poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
         deepen(lab, fabric, port)

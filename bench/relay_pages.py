@@ -2,6 +2,7 @@
 
 import math
 import random
+import socket
 import sys
 import time
 from collections import Counter, defaultdict
@@ -31,7 +32,7 @@ FILLING_SECONDS, COUNTED_SECONDS = 6, 16
 _STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
 # Getting a tunnel costs a shard about a sixth of what a page does. A relay keeps an unused one for
 # 50 s, so all of a step's users must have theirs well within that.
-_JOINS_PER_PAGE, _MOST_JOINS = 3, 90
+_JOINS_PER_PAGE, _MOST_JOINS_PER_SHARD = 3, 90
 # A shard with few tunnels takes new ones only slowly.
 _FIRST_JOINS, _FIRST_JOINS_PER_SECOND = 100, 30
 _CLIENT_ASKS_FOR, _LONGEST_JOINING = 10, 60
@@ -119,8 +120,8 @@ class PagesRig:
         self.is_profiled = False
         # Each keeps one silent connection open beside the pages.
         self.idle_users = 0
-        # Of a tap that has several queues, by its interfaces.
-        self.port_threads: dict[str, list[int]] = {}
+        # If the tap has several, a socket that polls each of its link's queues.
+        self.link_queues: list[socket.socket] = []
         self._direct: dict[int, float] = {}
 
     def _totals(self) -> Counter[str]:
@@ -177,7 +178,8 @@ class PagesRig:
 
         So does one that waits for its core, and a client soon stops asking. It is started again.
         """
-        rate_of_joins = min(_JOINS_PER_PAGE * rate, _MOST_JOINS)
+        rate_of_joins = min(_JOINS_PER_PAGE * rate,
+                            _MOST_JOINS_PER_SHARD * len(self._cores.measured))
         give_up = time.time() + _LONGEST_JOINING
         while users and time.time() < give_up:
             self._order("join", users, chain(repeat(_FIRST_JOINS_PER_SECOND, _FIRST_JOINS),
@@ -337,10 +339,10 @@ def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]
                   for index, relay in enumerate(lab.plan.relays)}
         for relay, its_cores in relays.items():
             set_relay_apart(lab, relay, Cores(its_cores, layout.wires))
-        threads = {}
+        link_queues = []
         for tap in lab.plan.taps:
             if layout.queues:
-                threads = tap_queues.set_up(lab, tap, layout.queues, layout.wires)
+                link_queues = tap_queues.set_up(lab, tap, layout.queues, layout.wires, cores.others)
             else:
                 set_tap_apart(lab, tap, Cores(layout.taps, layout.wires))
         fleet.create(lab, learned)
@@ -351,5 +353,5 @@ def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]
             pin(lab.pid(relay, station.JOB) or 0, its_cores)
         rig = PagesRig(lab, cores, layout.queues.all if layout.queues else layout.taps,
                        layout.decoys)
-        rig.port_threads = threads
+        rig.link_queues = link_queues
         yield rig

@@ -23,7 +23,8 @@ _IN_KERNEL = (("UDP in", "udp_rcv|udp4?_gro"), ("TCP in", "tcp_v[46]_rcv|tcp[46]
 _ON_TAPS = (("daemons", "^(checker|housekeeping|ports|refract-tap)"), ("programs", "bpf_prog_"),
             ("forking", "dev_map_enqueue_multi"),
             ("the veth's copy", "skb_pp_cow|consume_skb|kfree_skb"),
-            ("polling", "veth_poll"), ("wake-ups", ""))
+            ("the cables' far ends", "packet_rcv|xsk_|_backlog|build_skb_from_frame|gro_receive"),
+            ("polling", "veth_poll"), ("the trace's lanes", "^tap-replay"), ("wake-ups", ""))
 
 
 @cache

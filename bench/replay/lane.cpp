@@ -1,5 +1,7 @@
 #include "replay/lane.hpp"
 
+#include <sys/socket.h>
+
 #include <numeric>
 
 #include "io/station/boot_clock.hpp"
@@ -47,6 +49,14 @@ Duration Delays::percentile(double share) const {
   return longest_;
 }
 
+Duration Delays::sum_above(Duration least) const {
+  Duration sum{};
+  for (size_t step = least / kStep; step < counts_.size(); ++step) {
+    sum += counts_[step] * (step * kStep + kStep / 2);
+  }
+  return sum;
+}
+
 void Lane::run(const Schedule& schedule) {
   auto& [west, east] = ends_;
   const Instant end = schedule.start + schedule.length;
@@ -54,6 +64,11 @@ void Lane::run(const Schedule& schedule) {
        now = io::boot_now()) {
     if (now >= schedule.start && now < end) {
       send(schedule, now);
+    }
+    for (const int socket : polled_) {
+      const Instant before = io::boot_now();
+      recv(socket, nullptr, 0, MSG_DONTWAIT);
+      polls_.add(io::boot_now() - before);
     }
     if (schedule.blind) {
       west.settled = west.socket.queued();

@@ -11,6 +11,8 @@ class Delays {
   void add(Duration delay);
   void add(const Delays& other);
   [[nodiscard]] Duration percentile(double share) const;
+  // Of those that are longer than `least`.
+  [[nodiscard]] Duration sum_above(Duration least) const;
 
  private:
   static constexpr Duration kStep = 100ns;
@@ -52,7 +54,12 @@ class Lane {
   Lane(const io::Device& west, const io::Device& east, uint32_t queue, Trace trace)
       : ends_{End{{west, queue}}, End{{east, queue}}}, trace_(std::move(trace)) {}
 
+  // For a queue that others send into as well. A read of the socket makes the kernel poll it.
+  void poll_by(int socket) { polled_.push_back(socket); }
   void run(const Schedule& schedule);
+
+  // The time of the polls that found work: those that took twice as long as the quickest tenth.
+  [[nodiscard]] Duration polling() const { return polls_.sum_above(2 * polls_.percentile(0.1)); }
 
   [[nodiscard]] int socket(Side side) const { return ends_[static_cast<size_t>(side)].socket.fd(); }
   [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -81,6 +88,8 @@ class Lane {
   std::array<End, 2> ends_;
   Trace trace_;
   Tally tally_;
+  std::vector<int> polled_;
+  Delays polls_;
 };
 
 }  // namespace refract::replay

@@ -16,6 +16,7 @@ void add_play(CLI::App& app, PlayOptions& options) {
   CLI::App& command = *app.add_subcommand("play", "Send a trace into a link and check its far end");
   command.option_defaults()->always_capture_default();
   command.add_option("--cpus", options.cpus, "One for each queue")->required()->expected(1, 32);
+  command.add_option("--poll", options.polled, "An open socket whose reads poll the next queue");
   command.add_option("--trace", options.trace,
                      "standard, smallest, unlisted, flood, or a capture file");
   command.add_option("--seed", options.seed);

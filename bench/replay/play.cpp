@@ -59,6 +59,7 @@ nlohmann::json summarise(const Lanes& lanes, std::set<FlowId> reported, double s
   Tally total;
   uint64_t flows = 0;
   nlohmann::json tails;
+  nlohmann::json polling;
   uint64_t hellos = 0;
   std::array<uint64_t, 2> marked{};
   std::array<uint64_t, 2> found{};
@@ -66,6 +67,7 @@ nlohmann::json summarise(const Lanes& lanes, std::set<FlowId> reported, double s
     const Lane& lane = *each;
     total.add(lane.tally());
     tails.push_back(microseconds(lane.tally().since_sent)["p99"]);
+    polling.push_back(lane.polling() / 1.0s / seconds);
     flows += lane.trace().flows_seen();
     hellos += lane.trace().hellos();
     for (const auto& [flow, token] : lane.trace().marked()) {
@@ -82,6 +84,7 @@ nlohmann::json summarise(const Lanes& lanes, std::set<FlowId> reported, double s
           {"since_sent", microseconds(total.since_sent)},
           {"since_due", microseconds(total.since_due)},
           {"p99_by_lane", tails},
+          {"polling_by_lane", polling},
           {"flows", flows},
           {"hellos", hellos},
           {"tags", marked[0]},
@@ -123,7 +126,10 @@ nlohmann::json play(const PlayOptions& options) {
   for_each_at_once(count, [&](uint32_t queue) {
     lanes[queue] =
         std::make_unique<Lane>(west, east, queue, Trace(scripts, marks, mix, queue, options.seed));
-    const Lane& lane = *lanes[queue];
+    Lane& lane = *lanes[queue];
+    for (size_t i = queue; i < options.polled.size(); i += count) {
+      lane.poll_by(options.polled[i]);
+    }
     if (!options.blind) {
       sinks[0].add(queue, lane.socket(Side::kClient));
       sinks[1].add(queue, lane.socket(Side::kDecoy));

@@ -12,6 +12,8 @@ struct PlayOptions {
   std::string east;
   // One lane on each, for the queue of the same rank.
   std::vector<int> cpus;
+  // Sockets that poll the tap's queues, dealt out to the lanes in turn.
+  std::vector<int> polled;
   // "standard", "smallest", "unlisted", "flood", or a capture file.
   std::string trace = "standard";
   uint64_t seed = 1;

@@ -18,7 +18,7 @@ from bench import crowds
 from bench.affinity import confined_to
 from bench.fleet_runs import crowd
 from bench.busy_time import busy_seconds
-from bench.relay_cores import PROMPT, Cores, deepen, poll_in_threads, tap_ports
+from bench.relay_cores import PROMPT, Cores, deepen, poll_in_threads, set_queues, tap_ports
 from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic
 from lab.backplane import Kind
 from lab.errors import LabError
@@ -77,6 +77,8 @@ def _bring_up(inventory: Inventory, address: str, fleet_folder: Path, out: Path)
 def _receive_in_threads(lab: Lab, tap: Host, cores: list[int]) -> None:
     """Or the one thread that takes frames from other machines would run the tap as well."""
     for interface, fabric, port in tap_ports(tap):
+        # As on a card, each core sends by a ring of its own, so relays cannot fill the link's.
+        set_queues(lab, tap, interface, fabric, port, 1, os.cpu_count() or 1)
         poll_in_threads(lab, tap, interface, PROMPT, cores, idle_polls=1)
         deepen(lab, fabric, port)
 
