@@ -13,7 +13,7 @@ from typing import Iterator, Sequence
 
 from bench.affinity import confined_to
 from bench.relay_cores import (
-    LAZY, PROMPT, Cores, deepen, pin, poll_in_threads, poll_on_cores, shell, steer,
+    LAZY, PROMPT, Cores, deepen, pin, poll_in_threads, poll_on_cores, set_queues, shell, steer,
 )
 from lab import fleet, lifecycle, links, network, profiles, station, traffic
 from lab.capture import Recorder
@@ -21,6 +21,7 @@ from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Host, Options
 from lab.runtime import BIN, Lab, in_parallel, lab_name, run
 from lab.traffic.assets import key_and_chain
+from lab.wiring import INTERNET, east_port
 
 FILES = {"bulk": 50_000_000, "100k": 100_000}
 FILE_PORT = 8000
@@ -81,6 +82,7 @@ def _join(lab: Lab, ends: Sequence[tuple[Host, str]], offloads: bool, queues: in
 def _rewire(lab: Lab, cores: Cores, offloads: bool) -> None:
     plan, queues = lab.plan, len(cores.measured)
     client, tap, relay, origin = plan.clients[0], plan.taps[0], plan.relays[0], plan.origin
+    set_queues(lab, tap, TAP_EAST, INTERNET, east_port(tap.name), 1, 1)
     _join(lab, [(client, UPLINK), (tap, TAP_WEST)], offloads, queues)
     _join(lab, [(relay, UPLINK), (origin, UPLINK)], offloads, queues)
     _join(lab, [(client, FRONT), (relay, FRONT)], offloads, queues)
