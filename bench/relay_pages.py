@@ -196,8 +196,8 @@ class PagesRig:
 
     def _start_idlers(self, users: list[int]) -> None:
         if users:
-            self._join(users, _MOST_JOINS)
-            self._order("idle", users, repeat(_MOST_JOINS))
+            self._join(users, _MOST_JOINS_PER_SHARD)
+            self._order("idle", users, repeat(_MOST_JOINS_PER_SHARD))
             time.sleep(_ATTENTIVE_SECONDS - FILLING_SECONDS)
 
     def _load_directly(self, pages: int) -> None:
