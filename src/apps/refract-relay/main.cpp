@@ -1,43 +1,9 @@
-#include <link.h>
-#include <sys/mman.h>
-
-#include <cstring>
-
 #include "io/relay/relay_daemon.hpp"
 #include "io/station/unit_check.hpp"
 #include "io/system/program.hpp"
 #include "wire/error.hpp"
-#include "wire/experiment.hpp"
-
-namespace {
-
-// The program's segments are linked 2 MB apart, so its code can lie in whole huge pages.
-int move_code_to_huge_pages(dl_phdr_info* program, size_t /*size*/, void* /*unused*/) {
-  constexpr uintptr_t kHuge = 2 << 20;
-  for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
-    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0) {
-      const uintptr_t start = program->dlpi_addr + segment.p_vaddr;
-      const size_t size = (segment.p_memsz + kHuge - 1) & -kHuge;
-      void* room = mmap(nullptr, size + kHuge, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-      void* copy = reinterpret_cast<void*>((reinterpret_cast<uintptr_t>(room) + kHuge) & -kHuge);
-      madvise(copy, size, MADV_HUGEPAGE);
-      std::memcpy(copy, reinterpret_cast<void*>(start), segment.p_memsz);
-      mprotect(copy, size, PROT_READ | PROT_EXEC);
-      if (start % kHuge != 0 || mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED,
-                                       reinterpret_cast<void*>(start)) == MAP_FAILED) {
-        abort();
-      }
-    }
-  }
-  return 1;
-}
-
-}  // namespace
 
 int main(int argc, char** argv) {
-  if (refract::experiment::has(refract::experiment::kHugeText)) {
-    dl_iterate_phdr(move_code_to_huge_pages, nullptr);
-  }
   CLI::App app("Takes over tagged connections and carries users' streams.", "refract-relay");
   std::string fleet;
   std::string name;

@@ -21,9 +21,6 @@ class BackplaneSocket final : public backplane::Packer {
   BackplaneSocket(BackplaneSocket&&) = delete;
 
   [[nodiscard]] int fd() const { return socket_.get(); }
-  // Datagrams that can wait a millisecond go to this one, if asked, and so need wake nobody.
-  [[nodiscard]] int quiet_fd() const { return quiet_.get(); }
-  void use_quiet_socket(bool uses);
 
   // These also see to the frames that wait for a full port.
   void send_due(Instant now);
@@ -63,9 +60,6 @@ class BackplaneSocket final : public backplane::Packer {
 
   Endpoint local_;
   Descriptor socket_;
-  Descriptor quiet_;
-  bool uses_quiet_ = false;
-  bool must_drain_ = false;
   FrameSenders senders_;
   Instant retry_at_ = kNever;
   absl::flat_hash_map<uint32_t, Way> ways_;

@@ -1,7 +1,6 @@
 #include "relay/speaking/voice.hpp"
 
 #include "tunnel/filler.hpp"
-#include "wire/experiment.hpp"
 
 namespace refract::relay {
 namespace {
@@ -213,9 +212,7 @@ Instant Voice::handle_timer(Instant now) {
     inquire(now);
   }
   // Packets are built ahead of their time, and wait in the sink.
-  const Duration most = experiment::has(experiment::kBuildAhead) ? 2ms : 0ms;
-  const Instant horizon =
-      now + std::max(Departures::kLongestLead, std::min(most, connection_.distance().delay - 3ms));
+  const Instant horizon = now + Departures::kLongestLead;
   due_ = next_departure();
   do {
     const Instant until = std::clamp(due_, now, horizon);

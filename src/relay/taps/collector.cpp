@@ -1,7 +1,5 @@
 #include "relay/taps/collector.hpp"
 
-#include "wire/experiment.hpp"
-
 namespace refract::relay {
 namespace {
 
@@ -37,9 +35,8 @@ void Collector::handle_timer(Instant now) {
   for (auto& [id, source] : sources_) {
     if (Tap* tap = source.farewells > 0 ? port_.find(id) : nullptr) {
       source.farewells -= source.pages == 0 ? 1 : 0;
-      const int rounds = experiment::has(experiment::kFewerReads) ? 2 : 1;
-      collect(*tap, source, std::max<size_t>(rounds * source.pages, rounds) + 1 - rounds, now);
-      wake_at(now + rounds * kCollectInterval);
+      collect(*tap, source, std::max<size_t>(source.pages, 1), now);
+      wake_at(now + kCollectInterval);
     }
   }
 }
