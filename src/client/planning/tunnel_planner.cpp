@@ -181,8 +181,9 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
   const Decoys affordable = turn.can_wait ? dispatcher_.affordable(turn.decoys, now) : turn.decoys;
   const bool datagrams_wait = affordable.empty() && !parts_.shortage.is_hopeless() &&
                               session_->calls.can_wait(now) && session_->calls.needs_room(now);
-  saves_data_ =
-      affordable.size() < turn.decoys.size() && std::ranges::none_of(affordable, is_light) && (session_->tunnel->unsent() > 0 || datagrams_wait);
+  saves_data_ = affordable.size() < turn.decoys.size() &&
+                std::ranges::none_of(affordable, is_light) &&
+                (session_->tunnel->unsent() > 0 || datagrams_wait);
   waits_for_port_ = false;
   for (const auto purpose :
        {&TunnelPlanner::carry_datagrams, &TunnelPlanner::carry_streams, &TunnelPlanner::listen}) {
