@@ -144,9 +144,6 @@ void Shard::handle_timer(Instant now) {
     context_.sessions.serve_one(now);
     return;
   }
-  if (packets_at <= now) {
-    context_.stats.lateness.add(std::max(now - packets_at - Departures::kLongestLead, 0ns));
-  }
   context_.timers.run(now, kTimersPerTurn);
   if (ping_at_ <= now) {
     ping(now);

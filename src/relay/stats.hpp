@@ -120,7 +120,7 @@ struct Stats {
   std::array<uint64_t, kEndingNames.size()> endings{};
   // From the offer passing the up tap to the gate closing.
   Histogram claim_time;
-  // How long after its deadline the earliest timer ran.
+  // How long after it was due to leave each burst of packets was built.
   Histogram lateness;
   uint64_t sent_away = 0;
   uint64_t decoy_reactions = 0;

@@ -36,6 +36,29 @@ TEST(FirstFlight, ASynAckThatCameLateNeitherIsClaimedNorSetsTheRoutesDistance) {
   }
 }
 
+// The replica has yet to take that ACK when the claim wins, but no packet depends on it.
+TEST(FirstFlight, OnlyPacketsCountAsLateAndNotAnAckFromBeforeTheOffer) {
+  for (const Duration stall : {0ms, 40ms}) {
+    Rig rig;
+    Conversation talk(rig);
+    talk.hello();
+    for (const uint16_t tap : {1, 2, 3}) {
+      talk.answer_watch(tap, tap == Conversation::kGate);
+    }
+    talk.flight();
+    rig.wait(30ms);
+    talk.from_client({});
+    rig.wait(30ms);
+    talk.finished();
+    talk.from_client(talk.request());
+    rig.now += stall;
+    talk.answer_claim(backplane::Status::kOk);
+    rig.wait(30ms);
+    ASSERT_FALSE(rig.take(backplane::Kind::kEmit).empty());
+    EXPECT_EQ(rig.stats().lateness.sum > 0.01, stall > 0ms) << rig.stats().lateness.sum;
+  }
+}
+
 TEST(FirstFlight, ARouteThatHasBecomeShorterIsNotPlayedAtItsOldLength) {
   Rig rig;
   for (uint32_t i = 0; i < 3; ++i) {

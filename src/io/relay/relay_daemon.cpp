@@ -218,7 +218,7 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.histogram("refract_relay_claim_seconds",
                     "From the offer passing the up tap to the gate closing",
                     relay::Histogram::kBounds, stats.claim_time.counts, stats.claim_time.sum);
-  metrics.histogram("refract_relay_lateness_seconds", "How long after its time a timer ran",
+  metrics.histogram("refract_relay_lateness_seconds", "How late packets were built",
                     relay::Histogram::kBounds, stats.lateness.counts, stats.lateness.sum);
   metrics.counter("refract_relay_sent_away_total",
                   "New streams that a long line sent to a shard with room", stats.sent_away);

@@ -483,6 +483,7 @@ MutableBytes Voice::reserve_packet(size_t size) {
   }
   if (packet_.empty()) {
     context_.departures.sample(*gate_, due_, now_);
+    context_.stats.lateness.add(std::max(now_ - due_, 0ns));
   }
   seal_packet();
   // A shard that is late sends all that is due at once, and a held packet must still be overtaken.
