@@ -38,6 +38,8 @@ void Link::review(const Facts& facts, Instant now) {
   const bool is_unready = duty_ == Duty::kInUse && facts.holds_back && !facts.another_is_missing;
   track(lost_since_, facts.is_lacked || is_unready, now);
   track(sound_since_, facts.is_sound && !facts.is_draining, now);
+  // The operator's drain is no flap, and may have been for the tap's repair.
+  steady_ = facts.is_draining ? kSteady : steady_;
   const Duration steady = facts.group_waits          ? kShortestSteady
                           : facts.another_is_missing ? kSteady
                                                      : steady_;

@@ -71,7 +71,9 @@ def restart(lab, node):
 
 
 def test_taps_start_empty_with_their_routes_off_and_a_lone_one_waits_for_its_relays(tmp_path):
-    with session.running("roll-detach", replace(OPTIONS, relays=2)) as lab:
+    # A drain waits for its tap's flows, and these decoys' are short.
+    options = replace(OPTIONS, relays=2, decoys=("files", "news"))
+    with session.running("roll-detach", options) as lab:
         log, fuse = (shlex.quote(str(tmp_path / name)) for name in ("log", "fuse"))
         command = f"{by_hook(lab, 'restart')} && echo $NODE ${{DETACH##* }} >>{log}"
         # Once it kills refractctl before the routes are back.

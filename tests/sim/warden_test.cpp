@@ -136,6 +136,18 @@ TEST(Warden, WaitsLongerForATapThatFlaps) {
   }
 }
 
+TEST(Warden, TakesNoDrainForAFlap) {
+  Stage stage(Stage::with());
+  for (int round = 0; round < 3; ++round) {
+    stage.world.station.fleet.taps[0].draining = true;
+    stage.warden().reload();
+    EXPECT_TRUE(stage.is_soon(Routing::kClosed));
+    stage.world.station.fleet.taps[0].draining = false;
+    stage.warden().reload();
+    EXPECT_TRUE(stage.is_soon(Routing::kOpen, warden::Link::kSteady + 1s));
+  }
+}
+
 TEST(Warden, OpensALinkBesideADeadOneOnlyOnceItsTapHasCaughtUp) {
   Stage stage(Stage::with());
   stage.strike(kTapPowerLoss, 1h, 1);
