@@ -28,7 +28,7 @@ constexpr float kLightLoad = 36e3;
 
 // A visit is started for a call once a datagram would otherwise have waited for this many seconds
 // when that visit brings room. See journal/decisions/datagrams.md.
-constexpr float kCallWait = 0.08F;
+constexpr float kCallWait = 0.06F;
 
 float chance_of_takeover(const Decoy& decoy) {
   const float win_rate = decoy.standing().win_rate;
