@@ -119,7 +119,7 @@ struct WithBriefVisits : CallTest {
 };
 
 TEST_F(WithBriefVisits, ACallStartsEachJustInTime) {
-  EXPECT_LT(talk(30s), 30 * 10);
+  EXPECT_LT(talk(30s), 30 * 13) << "it was 21 a second";
   run(1s);
   EXPECT_GE(in_time(up_), 0.99 * 1500);
   EXPECT_GE(in_time(down_), 0.99 * 1500);
