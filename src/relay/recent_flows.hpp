@@ -21,11 +21,6 @@ class RecentFlows {
     }
   }
 
-  void prefetch(const FlowKey& key) const {
-    if (const Flow* flow = places_[place_of(key.client)]) {
-      prefetch_object(flow);
-    }
-  }
   // Starts to fetch the first lines of what is probably the packet's flow.
   void prefetch(ByteView packet) const {
     const size_t size = address_size(packet);
@@ -34,11 +29,7 @@ class RecentFlows {
     }
   }
 
-  // These are null if it is not here.
-  [[nodiscard]] Flow* find(const FlowKey& key) const {
-    Flow* flow = places_[place_of(key.client)];
-    return flow != nullptr && flow->key() == key ? flow : nullptr;
-  }
+  // Null if it is not here.
   [[nodiscard]] Flow* find(ByteView packet) const {
     const size_t size = address_size(packet);
     Flow* flow = size > 0 ? places_[place_of(packet, size)] : nullptr;

@@ -1,8 +1,5 @@
 #include "tls/record.hpp"
 
-#define NO_COMPAT_IMB_API_053
-#include <intel-ipsec-mb.h>
-
 #include <functional>
 #include <utility>
 
@@ -57,54 +54,15 @@ std::optional<ByteView> RecordSplitter::next(ByteView& input, AwaitsBody awaits_
 struct RecordCipher::Engine {
   enum Direction : uint8_t { kOpen, kSeal };
 
-  static IMB_MGR* library() {
-    static IMB_MGR* const manager = [] {
-      IMB_MGR* made = alloc_mb_mgr(0);
-      init_mb_mgr_auto(made, nullptr);
-      return made;
-    }();
-    return manager;
-  }
-
-  explicit Engine(const TrafficKeys& all) : keys(all) {
-    if (keys.suite == CipherSuite::kAes128Gcm) {
-      IMB_AES128_GCM_PRE(library(), keys.key.data(), &expanded);
-    } else if (is_gcm()) {
-      IMB_AES256_GCM_PRE(library(), keys.key.data(), &expanded);
-    }
-  }
-
-  [[nodiscard]] bool is_gcm() const { return keys.suite <= CipherSuite::kAes256Gcm; }
-
-  [[nodiscard]] ByteArray<12> nonce_of(uint64_t sequence) const {
-    ByteArray<12> nonce{};
-    store_number(nonce, sequence);
-    std::ranges::transform(nonce, keys.iv, nonce.begin(), std::bit_xor());
-    return nonce;
-  }
-
-  bool open(uint64_t sequence, ByteView header, ByteView sealed, MutableBytes sent, uint8_t* out) {
-    if (!is_gcm()) {
-      start(kOpen, sequence, header);
-      update(sealed, out);
-      tag(EVP_CTRL_AEAD_SET_TAG, sent.data());
-      return finish();
-    }
-    gcm_context_data state;
-    ByteArray<kAeadTagSize> own{};
-    (keys.suite == CipherSuite::kAes128Gcm ? library()->gcm128_dec : library()->gcm256_dec)(
-        &expanded, &state, out, sealed.data(), sealed.size(), nonce_of(sequence).data(),
-        header.data(), header.size(), own.data(), own.size());
-    return CRYPTO_memcmp(own.data(), sent.data(), own.size()) == 0;
+  explicit Engine(const TrafficKeys& keys) : iv(keys.iv) {
+    require(EVP_EncryptInit_ex2(context.get(), aead(keys.suite), keys.key.data(), nullptr,
+                                nullptr) == 1);
   }
 
   void start(Direction direction, uint64_t sequence, ByteView header) {
-    if (!context) {
-      context.reset(EVP_CIPHER_CTX_new());
-      require(EVP_EncryptInit_ex2(context.get(), aead(keys.suite), keys.key.data(), nullptr,
-                                  nullptr) == 1);
-    }
-    const ByteArray<12> nonce = nonce_of(sequence);
+    ByteArray<12> nonce{};
+    store_number(nonce, sequence);
+    std::ranges::transform(nonce, iv, nonce.begin(), std::bit_xor());
     require(EVP_CipherInit_ex2(context.get(), nullptr, nullptr, nonce.data(), direction, nullptr) ==
             1);
     update(header, nullptr);
@@ -126,9 +84,8 @@ struct RecordCipher::Engine {
     require(EVP_CIPHER_CTX_ctrl(context.get(), command, kAeadTagSize, bytes) == 1);
   }
 
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context;
-  TrafficKeys keys;
-  alignas(64) gcm_key_data expanded;
+  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context{EVP_CIPHER_CTX_new()};
+  ByteArray<12> iv;
 };
 
 RecordCipher::RecordCipher(const TrafficKeys& keys, uint64_t sequence)
@@ -162,7 +119,10 @@ std::optional<Plaintext> RecordCipher::open(ByteView record, Bytes& buffer) {
   auto tag = in.array<kAeadTagSize>();
   buffer.resize(std::max(buffer.size(), sealed.size()));
 
-  if (!engine_->open(sequence_, header, sealed, tag, buffer.data())) {
+  engine_->start(Engine::kOpen, sequence_, header);
+  engine_->update(sealed, buffer.data());
+  engine_->tag(EVP_CTRL_AEAD_SET_TAG, tag.data());
+  if (!engine_->finish()) {
     return std::nullopt;
   }
   ++sequence_;
