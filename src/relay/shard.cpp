@@ -178,6 +178,7 @@ void Shard::notice_stall(Instant now) {
   const Duration stall = now - ping_at_;
   if (stall > backplane::kPingInterval) {
     context_.admission.add_lag(stall, stall);
+    context_.admission.add_lateness(stall, stall);
     excuse_taps(stall, now);
     context_.group.note_pause(stall, now);
     ping_at_ = now;
@@ -226,8 +227,11 @@ void Shard::review_seats(Instant now) {
   Seats& seats = context_.seats;
   context_.admission.set_queue(context_.port.queue(now));
   stats.pressure = context_.admission.pressure(*context_.settings);
-  const bool lacks_room = context_.admission.lacks_room(*context_.settings);
-  if (seats.review(stats.pressure, now, lacks_room ? Seats::Scarce::kRoom : Seats::Scarce::kTime)) {
+  using enum Seats::Scarce;
+  const auto scarce = context_.admission.lacks_room(*context_.settings) ? kRoom
+                      : context_.admission.is_stalled()                 ? kPunctuality
+                                                                        : kTime;
+  if (seats.review(stats.pressure, now, scarce)) {
     context_.sessions.reseat(seats, now);
   }
   context_.admission.set_full_of_chats(seats.are_exhausted());
@@ -239,9 +243,10 @@ void Shard::review_seats(Instant now) {
 void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
-  const Duration lag = std::max(
-      backlog_.take(now),
-      now - std::min(ping_at_, std::min(context_.timers.next(), now) + Departures::kLongestLead));
+  const Duration lateness =
+      now - std::min(ping_at_, std::min(context_.timers.next(), now) + Departures::kLongestLead);
+  const Duration lag = std::max(backlog_.take(now), lateness);
+  context_.admission.add_lateness(lateness, backplane::kPingInterval);
   context_.admission.add_lag(lag, backplane::kPingInterval);
   if (lag > backplane::kPingInterval) {
     excuse_taps(backplane::kPingInterval, now);

@@ -149,6 +149,18 @@ TEST_F(AdmissionTest, AShardThatIsBusyWithHalfOfWhatFillsItHasRoomForOthersUsers
   EXPECT_LT(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded - 1);
 }
 
+TEST_F(AdmissionTest, OnlyAShardWhoseTimersAreLateThoughItSleepsIsStalled) {
+  admission.surplus_tunnels() = 10;
+  admission.add_lag(6ms, 5s);
+  EXPECT_FALSE(admission.is_stalled()) << "that may be a full link";
+  admission.add_lateness(6ms, 5s);
+  EXPECT_TRUE(admission.is_stalled());
+  EXPECT_EQ(admission.check_surplus(*settings, true), std::nullopt) << "a dead relay's users ask";
+  admission.set_busy(0.9);
+  EXPECT_FALSE(admission.is_stalled());
+  EXPECT_EQ(admission.check_surplus(*settings, true), Outcome::kOverloaded);
+}
+
 TEST_F(AdmissionTest, AShardThatRationsForItsOwnLatenessIsCrowdedThoughItSeemsIdle) {
   const auto step = [&] {
     admission.review(*settings, Instant(100s));

@@ -130,6 +130,17 @@ TEST_F(SeatsTest, AUserWithNoStreamKeepsItsPlaceOnlyWhileItStaysInTouch) {
   EXPECT_EQ(has_left.turns, 0);
 }
 
+TEST_F(SeatsTest, AShardThatItsHostStopsServesItsLineAndSendsOthersAway) {
+  scarce = Seats::Scarce::kPunctuality;
+  add_users(12);
+  run(30s, [] { return 1.7; });
+  EXPECT_GE(std::ranges::min_element(users, {}, &User::turns)->turns, 3);
+  const User& idle = users.emplace_back(seats);
+  EXPECT_FALSE(seats.is_better_off_elsewhere(idle, now));
+  seats.note_room_elsewhere(now);
+  EXPECT_TRUE(seats.is_better_off_elsewhere(idle, now));
+}
+
 TEST_F(SeatsTest, TheWaitThatIsToldIsAboutRight) {
   add_users(500);
   run(90s, 50);

@@ -100,6 +100,7 @@ TEST_F(Download, ASeekEarlyInAVideoOnASlowLinkIsAnsweredInTenSeconds) {
   }
   EXPECT_LT((now - sought) / 1ms, 10'000);
   EXPECT_EQ(server.rate, 0) << "its window stays narrow";
+  KNOWN_BUG(1524, { EXPECT_LT((now - sought) / 1ms, 5000); });
 }
 
 TEST_F(Download, AUserWhoKeepsUpAsksForAWiderWindow) {

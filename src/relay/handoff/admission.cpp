@@ -62,11 +62,23 @@ Duration cost_of_tunnel(const Settings& settings) {
   return Duration(1min) / static_cast<int64_t>(per_minute);
 }
 
+void add_to_mean(Duration& mean, Duration lag, Duration lasting) {
+  const double weight = 1 - std::exp(-lasting / (1.0 * kLagMemory));
+  mean += std::chrono::duration_cast<Duration>(weight * (std::min(lag, kMaxLagSample) - mean));
+}
+
 }  // namespace
 
-void Admission::add_lag(Duration lag, Duration lasting) {
-  const double weight = 1 - std::exp(-lasting / (1.0 * kLagMemory));
-  lag_ += std::chrono::duration_cast<Duration>(weight * (std::min(lag, kMaxLagSample) - lag_));
+void Admission::add_lag(Duration lag, Duration lasting) { add_to_mean(lag_, lag, lasting); }
+
+void Admission::add_lateness(Duration lateness, Duration lasting) {
+  add_to_mean(lateness_, lateness, lasting);
+}
+
+bool Admission::is_stalled() const {
+  // Time that is withheld counts as busy. A shard that its own work makes late never sleeps.
+  constexpr double kStillSleeps = 0.88;
+  return lateness_ > kTolerableLag / 2 && busy_ < kStillSleeps;
 }
 
 void Admission::review(const Settings& settings, Instant now) {
@@ -148,7 +160,8 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   if (!settings.fleet().handoffs || known == nullptr) {
     return Outcome::kStopped;
   }
-  if (lag_ > kHopelessLag) {
+  // A dead relay's users learn of its death only from us.
+  if (lag_ > kHopelessLag && !(is_spare && is_stalled())) {
     return Outcome::kOverloaded;
   }
   if (!is_spare && (flows(settings) >= 1 || stats_.entries >= most_entries(settings))) {
@@ -190,7 +203,7 @@ std::optional<Outcome> Admission::check_strain(const Settings& settings) const {
   if (memory(settings) > kShort) {
     return Outcome::kMemoryLimit;
   }
-  return lag_ > kTolerableLag ? std::optional(Outcome::kOverloaded) : std::nullopt;
+  return lag_ > kTolerableLag && !is_stalled() ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool replaces_one) const {

@@ -44,6 +44,8 @@ class Admission {
   void set_full_of_chats(bool is_full) { is_full_of_chats_ = is_full; }
   // For `lasting`, work waited `lag` before the shard came to it.
   void add_lag(Duration lag, Duration lasting);
+  // The same for its timers alone, which no link can delay.
+  void add_lateness(Duration lateness, Duration lasting);
   LostRaces& races() { return races_; }
 
   // Call it many times a second.
@@ -56,6 +58,8 @@ class Admission {
   [[nodiscard]] double pressure(const Settings& settings) const;
   // Whether the pressure would be over 1 with no lag.
   [[nodiscard]] bool lacks_room(const Settings& settings) const;
+  // It is late though it has time to sleep, so its host is stopping it.
+  [[nodiscard]] bool is_stalled() const;
   // What is short is its own, so another shard may have room.
   [[nodiscard]] bool rations_for_itself() const;
   // Taps give a new tunnel to a shard of low rank.
@@ -166,6 +170,7 @@ class Admission {
   bool is_full_of_chats_ = false;
   // The mean over the last half second or so.
   Duration lag_{};
+  Duration lateness_{};
   Duration queue_{};
   LostRaces races_;
   absl::node_hash_map<std::string, size_t> decoy_flows_;

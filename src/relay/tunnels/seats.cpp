@@ -84,12 +84,17 @@ void Seats::Holder::give_up_seat() {
 
 bool Seats::review(double pressure, Instant now, Scarce scarce) {
   const Duration elapsed = std::min(now - std::exchange(reviewed_, now), kLongestStep);
+  scarce_ = scarce;
+  if (rations() && scarce == Scarce::kPunctuality) {
+    pressure = 0;
+    spell_.unsettled = now;
+  }
   overloaded_for_ = pressure > 1 ? overloaded_for_ + elapsed : 0s;
   overloaded_ = pressure > 1 ? now : overloaded_;
   if (mode_ == Mode::kTurnForAll) {
     spell_.strain = std::max<Duration>(spell_.strain + (pressure > 1 ? elapsed : -elapsed), 0s);
   }
-  const Mode next = !rations()                       ? next_mode(scarce, now)
+  const Mode next = !rations()                       ? next_mode(now)
                     : ration(pressure, elapsed, now) ? mode_
                                                      : Mode::kAmple;
   if (next == mode_) {
@@ -100,9 +105,9 @@ bool Seats::review(double pressure, Instant now, Scarce scarce) {
   return true;
 }
 
-Seats::Mode Seats::next_mode(Scarce scarce, Instant now) const {
+Seats::Mode Seats::next_mode(Instant now) const {
   const bool is_short = overloaded_for_ >= kOnset;
-  if ((is_short && scarce == Scarce::kRoom) || spell_.strain >= kMostStrain) {
+  if ((is_short && scarce_ == Scarce::kRoom) || spell_.strain >= kMostStrain) {
     return Mode::kRationing;
   }
   return is_short ? Mode::kTurnForAll : now - kBurstMemory < overloaded_ ? mode_ : Mode::kAmple;
@@ -227,7 +232,8 @@ void Seats::note_room_elsewhere(Instant now) { room_until_ = now + 3 * backplane
 
 bool Seats::is_better_off_elsewhere(const Holder& holder, Instant now) const {
   return now < room_until_ && holder.seat_size() >= Size::kSmall &&
-         mean_turn_ * line_.size() / spell_.count >= kWorthLeaving;
+         (scarce_ == Scarce::kPunctuality ||
+          mean_turn_ * line_.size() / spell_.count >= kWorthLeaving);
 }
 
 }  // namespace refract::relay

@@ -19,7 +19,13 @@ namespace refract::relay {
 // short only of time first gives everyone a turn, in which pages take fewer flows.
 class Seats {
  public:
-  enum class Scarce : uint8_t { kRoom, kTime };
+  enum class Scarce : uint8_t {
+    kRoom,
+    kTime,
+    // It is late with time to spare, since its host stops it. Fewer turns would not help, so those
+    // who have begun a page finish it, and the others leave if they can.
+    kPunctuality,
+  };
 
   // A tunnel.
   class Holder {
@@ -108,7 +114,7 @@ class Seats {
     Duration exhausted_for{};
   };
 
-  [[nodiscard]] Mode next_mode(Scarce scarce, Instant now) const;
+  [[nodiscard]] Mode next_mode(Instant now) const;
   // False once there is no more need.
   bool ration(double pressure, Duration elapsed, Instant now);
   void adapt(double pressure, Duration elapsed, Instant now);
@@ -118,6 +124,7 @@ class Seats {
   void move(Holder& holder, tunnel::Seat::Size size, Instant now);
 
   Mode mode_ = Mode::kAmple;
+  Scarce scarce_ = Scarce::kRoom;
   Spell spell_;
   // The highest recent pressure, which fades.
   double peak_ = 0;

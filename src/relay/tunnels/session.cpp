@@ -104,8 +104,8 @@ void Session::leave_long_line(Instant now) {
   if (seat_size() == tunnel::Seat::Size::kInLine &&
       context_.seats.is_better_off_elsewhere(*this, now)) {
     send_away();
-    if (tunnel_->settled()) {
-      ++context_.stats.sent_away;
+    context_.stats.sent_away += tunnel_->settled() ? 1 : 0;
+    if (streams_.empty()) {
       give_up_seat();
     }
   }
