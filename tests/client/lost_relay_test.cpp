@@ -45,6 +45,16 @@ TEST_F(ClientTest, AfterALossOfPowerNewStreamsWorkAndOldOnesFailSoonAfterTheRest
   }
 }
 
+TEST_F(ClientTest, ASilentRelayIsProbedByLightVisitsOnceAnotherServes) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.cut_relays_power(1min);
+  ASSERT_TRUE(echoes(open(), "elsewhere"));
+  world_.run(10s);
+  const uint64_t before = client_.spent();
+  world_.run(30s);
+  EXPECT_LT(client_.spent() - before, 2'000'000);
+}
+
 TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayIsKilled) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));

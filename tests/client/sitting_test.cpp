@@ -74,6 +74,24 @@ TEST_F(SittingTest, ARelayThatHasFallenSilentInAPauseIsSoonLeft) {
   EXPECT_LT((world_.now() - start) / 1ms, 4000);
 }
 
+TEST_F(SittingTest, AUserWhoHasMovedDoesNotGoBackThoughAChatStays) {
+  const StreamId chat = open();
+  ASSERT_TRUE(echoes(chat, "before"));
+  world_.pause_relay(8s);
+  world_.run(1s);
+  const auto echo = world_.destination;
+  const tunnel::Tunnel* last_used = nullptr;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    last_used = event.kind == tunnel::Event::Kind::kOpened ? tunnel.get() : last_used;
+    echo(tunnel, event);
+  };
+  fetch();
+  const tunnel::Tunnel* elsewhere = last_used;
+  ASSERT_TRUE(echoes(chat, "after", 50s));
+  fetch();
+  EXPECT_EQ(last_used, elsewhere);
+}
+
 TEST_F(SittingTest, SoIsOneThatSendsItsUserAway) {
   pause(100s);
   world_.tell_client(tunnel::MessageType::kGoAway, {});

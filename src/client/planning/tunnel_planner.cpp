@@ -488,10 +488,14 @@ Decoys TunnelPlanner::playable_if_rested(Decoys decoys, Instant now) const {
 
 // A probe that stays plain is a whole visit, so in an outage those keep to the idle budget. The
 // lightest decoy that has served gets half, and soon finds the outage's end. All have equal parts
-// of the rest, since any one may be the only way.
+// of the rest, since any one may be the only way. The same holds sooner if another relay answers,
+// since the ways are then sound. Only the lightest keeps its pace.
 Decoys TunnelPlanner::due_for_probe(Instant now) const {
   Decoys decoys = parts_.decoys.decoys();
-  if (!session_->is_in_outage(now)) {
+  const bool is_outage = session_->is_in_outage(now);
+  const bool is_replaced = !is_outage && parts_.sessions.current() &&
+                           now - session_->state.doubted_since() > 2 * kLongDoubt;
+  if (!is_outage && !is_replaced) {
     return decoys;
   }
   const auto lightest = std::ranges::min(decoys, {}, [](const auto& each) {
@@ -500,7 +504,7 @@ Decoys TunnelPlanner::due_for_probe(Instant now) const {
   const float equal_part = 0.5F / static_cast<float>(decoys.size());
   std::erase_if(decoys, [&](const auto& each) {
     const float part = equal_part + (each == lightest ? 0.5F : 0);
-    return each->last_plain > each->standing().last_takeover &&
+    return (is_replaced ? each != lightest : each->last_plain > each->standing().last_takeover) &&
            each->last_plain > now - dispatcher_.idle_budget().time_for(mean_bytes(each) / part);
   });
   return decoys;

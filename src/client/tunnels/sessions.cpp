@@ -105,6 +105,10 @@ void Sessions::review(Instant now) {
   for (const auto& session : sessions_) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
       streams_.ask_elsewhere(*session, now);
+      // Sites have seen the other relay by now, and one flow that gets through is no cure.
+      if (session->home() != preferred->home() && preferred->tunnel->has_confirmed_stream()) {
+        session->state.drain();
+      }
     }
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused = session != preferred && session->tunnel->settled() &&
