@@ -79,7 +79,7 @@ def plain_percent(outcomes: Counter[str]) -> float:
 @contextmanager
 def running(args: Namespace, users: int) -> Iterator[Bed]:
     options = Options(taps=2, relays=args.relays, clients=1, routes="split", seed=args.seed,
-                      visits=120, tap_flows=100_000, persona=args.persona)
+                      visits=120, tap_flows=100_000, persona=args.persona, queue_ms=args.queue_ms)
     name = f"{lab_name()}-peak"
     learned = profiles.learned(name, options)
     cores = sorted(os.sched_getaffinity(0))
@@ -111,5 +111,7 @@ def add_options(arguments: ArgumentParser, relays: int) -> None:
                            help="Mbit/s between each tap and each relay")
     arguments.add_argument("--no-priority", dest="priority", action="store_false",
                            help="it ignores DSCP")
+    arguments.add_argument("--queue-ms", type=float, default=0,
+                           help="what other people's queues add to a round trip to a decoy")
     arguments.add_argument("--persona", choices=("libcurl", "chromium"), default="chromium")
     arguments.add_argument("--trace", action="store_true", help="prints the relays' gauges")

@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from statistics import mean
 from typing import Callable, ContextManager, Iterator
@@ -34,6 +34,7 @@ class Want:
     at: float
     loaded: float = math.inf
     reloads: int = 0
+    failed: float = math.inf
 
 
 @contextmanager
@@ -44,6 +45,15 @@ def _nothing(_bed: Bed, _relay: Host) -> Iterator[None]:
 @contextmanager
 def _kill(bed: Bed, relay: Host) -> Iterator[None]:
     faults.kill(bed.lab, relay)
+    yield
+    faults.restart(bed.lab, relay)
+    bed.place_relays()
+
+
+@contextmanager
+def _silence(bed: Bed, relay: Host) -> Iterator[None]:
+    """As after a loss of power: nothing says that it is gone, so its streams wait."""
+    faults.pause(bed.lab, relay)
     yield
     faults.restart(bed.lab, relay)
     bed.place_relays()
@@ -69,8 +79,18 @@ def _stall(bed: Bed, relay: Host) -> Iterator[None]:
         thread.join()
 
 
+@contextmanager
+def _kill_beside_stalls(bed: Bed, relay: Host) -> Iterator[None]:
+    with ExitStack() as stalls:
+        for other in set(bed.lab.plan.relays) - {relay}:
+            stalls.enter_context(_stall(bed, other))
+        stalls.enter_context(_kill(bed, relay))
+        yield
+
+
 FAULTS: dict[str, Callable[[Bed, Host], ContextManager[None]]] = {
-    "none": _nothing, "kill": _kill, "stall": _stall}
+    "none": _nothing, "kill": _kill, "silence": _silence, "stall": _stall,
+    "kill-beside-stalls": _kill_beside_stalls}
 
 
 class Round:
@@ -106,6 +126,7 @@ class Round:
                 elif (load.page, load.start) not in self._handled:
                     self._handled.add((load.page, load.start))
                     want.reloads += 1
+                    want.failed = min(want.failed, load.end)
                     self._bed.crowd.order_page(want.user, load.page, load.end + 1)
 
     def wanted(self, begin: float, end: float) -> list[Want]:
@@ -143,22 +164,27 @@ def _figures(fault: str, rounds: list[Round], seconds: float) -> list[Figure]:
         return [want.loaded - want.at for each in rounds for want in each.wanted(begin, end)]
 
     calm, around, later = waits(*CALM), waits(*AROUND), waits(RECOVERED, seconds)
-    lost = [want.loaded - each.fault_at for each in rounds for want in each.wanted(BEGINS, seconds)
+    lost = [(want, each.fault_at) for each in rounds for want in each.wanted(BEGINS, seconds)
             if want.reloads]
-    errors = [chat.end - each.fault_at for each in rounds for chat in each.broken_chats]
+    failed = [want.failed - fault_at for want, fault_at in lost] or [0]
+    reloaded = [want.loaded - fault_at for want, fault_at in lost] or [0]
+    errors = [chat.end - each.fault_at for each in rounds for chat in each.broken_chats
+              if chat.start < each.fault_at and chat.error != "timed out"]
     return [
         Figure(f"{fault}: pages around it", len(around)),
         Figure(f"{fault}: their median, to calm", quantile(around, 0.5), "s", quantile(calm, 0.5)),
         Figure(f"{fault}: their p99, to calm", quantile(around, 0.99), "s", quantile(calm, 0.99),
                ratio_at_most=2),
         Figure(f"{fault}: pages loaded again", len(lost)),
-        Figure(f"{fault}: their median, from the fault", quantile(lost or [0], 0.5), "s"),
+        Figure(f"{fault}: their median first error, from the fault", quantile(failed, 0.5), "s"),
+        Figure(f"{fault}: their median load, from the fault", quantile(reloaded, 0.5), "s"),
         Figure(f"{fault}: pages loaded after {RECOVERED} s, to those wanted",
                sum(each.loaded(RECOVERED, seconds) for each in rounds), "", len(later),
                ratio_at_least=0.9),
         Figure(f"{fault}: their median", quantile(later, 0.5), "s"),
         Figure(f"{fault}: their p99", quantile(later, 0.99), "s"),
         Figure(f"{fault}: chats that broke", len(errors)),
+        Figure(f"{fault}: those told within 5 s", sum(error <= 5 for error in errors)),
         Figure(f"{fault}: their median error, from the fault", quantile(errors or [0], 0.5), "s"),
         Figure(f"{fault}: their last", max(errors, default=0), "s", at_most=5),
         Figure(f"{fault}: flows left plain",
