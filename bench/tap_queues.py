@@ -76,7 +76,13 @@ def set_up(lab: Lab, tap: Host, cores: TapCores, wire_cores: list[int],
     for interface, fabric, port in tap_ports(tap):
         if interface == BACKPLANE_INTERFACE:
             set_queues(lab, tap, interface, fabric, port, len(cores.backplane), 1)
-            poll_on_cores(lab, tap, interface, PROMPT, cores.backplane, fabric, port)
+            # A few shards' hashes would be uneven. They are dealt evenly to the wires' cores.
+            for queue in range(min(len(cores.backplane), len(wire_cores))):
+                shell(lab, fabric, f"echo {mask_of(wire_cores[queue::len(cores.backplane)])}"
+                                   f" > /sys/class/net/{port}/queues/tx-{queue}/xps_cpus")
+            # With no thread, it would take turns with the far end of the client's port. Each
+            # datagram holds several frames, so that end would fall behind and lose them.
+            poll_in_threads(lab, tap, interface, PROMPT, cores.backplane)
             poll_in_threads(lab, fabric, port, PROMPT // 2, wire_cores)
         else:
             # As on a card, each core sends by a ring of its own. Here it also empties that ring.
