@@ -108,6 +108,7 @@ def _figures(name: str, search: Search) -> list[Figure]:
             Figure(f"{name}: p99", best.p99, "s", best.direct_p99, ratio_at_most=P99),
             Figure(f"{name}: wire per useful byte", best.wire, at_most=WIRE),
             Figure(f"{name}: handoffs", best.handoffs_per_page, "a page"),
+            Figure(f"{name}: packets over 0.5 ms late", best.late_percent, "%"),
             Figure(f"{name}: the shard", 1e3 * best.shard_cores / best.carried, "ms a page"),
             Figure(f"{name}: the taps", 1e3 * best.tap_cores / best.carried, "ms a page"),
             Figure(f"{name}: the decoys", 1e3 * best.decoy_cores / best.carried, "ms a page"),

@@ -40,6 +40,8 @@ _LONGEST_REST = 8
 # A client listens more often for so long after its last message.
 _ATTENTIVE_SECONDS = 20
 _DIRECT_PER_CORE = 6
+_PUNCTUAL = 'refract_relay_lateness_seconds_bucket{le="0.0005"}'
+_BURSTS = 'refract_relay_lateness_seconds_bucket{le="+Inf"}'
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
 _RIG = ("the crowd", "the links", "the origin")
@@ -64,6 +66,7 @@ class Step:
     handoffs_per_page: float
     plain_percent: float
     gate_p99_ms: float
+    late_percent: float  # of the shards' bursts of packets, by over 0.5 ms
     shard_cores: float
     tap_cores: float
     decoy_cores: float
@@ -89,7 +92,8 @@ class Step:
                 f"median {self.median:.2f} s, {self.median_ratio:.2f}x, "
                 f"p99 {self.p99_ratio:.2f}x, wire {self.wire:.2f}, "
                 f"{self.handoffs_per_page:.1f} handoffs a page, {self.plain_percent:.1f}% plain, "
-                f"gate p99 {self.gate_p99_ms:g} ms; cores: shard {self.shard_cores:.2f}, "
+                f"gate p99 {self.gate_p99_ms:g} ms, {self.late_percent:.1f}% of packets late; "
+                f"cores: shard {self.shard_cores:.2f}, "
                 f"taps {self.tap_cores:.2f}, decoys {self.decoy_cores:.2f}, "
                 f"others {self.other_cores:.1f}, stolen {self.stolen_cores:.1f}; "
                 f"frames missed {self.frames_missed}, "
@@ -283,7 +287,8 @@ class PagesRig:
             quantile(direct, 0.99), wire / max(1, loaded),
             done["refract_relay_cover_bytes_total"] * 8e-9 / seconds,
             won / max(1, len(ended)), 100 - 100 * won / max(1, sum(outcomes.values())),
-            _p99_ms(done, _CLAIMS), done["shard"] / seconds, done["taps"] / seconds,
+            _p99_ms(done, _CLAIMS), 100 - 100 * done[_PUNCTUAL] / max(1, done[_BURSTS]),
+            done["shard"] / seconds, done["taps"] / seconds,
             done["decoys"] / seconds, done["others"] / seconds,
             {part: 1e3 * done[part] / max(1, len(ended)) for part in _RIG},
             done["stolen"] / seconds, dict(missed), _p99_ms(done, _LATE))
