@@ -130,17 +130,19 @@ void Browser::dial(Host& host) {
   ++dialled_;
   Socket& socket = host.sockets.emplace_back(dial_(host.name));
   socket.connection->ask(habit("hello"), kServerFlight, [this, &host, &socket] {
+    socket.answered = true;
     at(world_.now() + milliseconds(habits_["lag_ms"]),
        [this, &host, &socket] { secured(host, socket); });
   });
 }
 
-// One connection carries all of HTTP/2, and the others are left idle.
+// One connection carries all of HTTP/2, and the others are left idle or given up.
 void Browser::secured(Host& host, Socket& socket) {
   socket.spent = host.http2 && std::ranges::any_of(host.sockets, [](const Socket& each) {
                    return each.secured && !each.spent;
                  });
   socket.secured = true;
+  host.sockets.remove_if([&](const Socket& each) { return host.http2 && !each.answered; });
   socket.last_used = world_.now();
   socket.connection->ask(kFinished + (host.http2 && !socket.spent ? kPreface : 0), kTickets, [] {});
   serve(host);

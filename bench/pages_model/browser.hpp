@@ -21,6 +21,8 @@ class Browser {
  private:
   struct Socket {
     std::shared_ptr<Connection> connection;
+    // Its hello has been answered, and then the browser has acted on that.
+    bool answered = false;
     bool secured = false;
     bool busy = false;
     // It will carry no further request.

@@ -247,6 +247,7 @@ void Client::plan(Instant now) {
   }
   streams_.fail_waiting(session.get(), now);
   streams_.fail_unanswered(now);
+  streams_.release_spares(now);
   for (const auto& each : sessions_.all()) {
     streams_.ask_for_places(*each, each == session, now);
     if (each->seat.is_small()) {

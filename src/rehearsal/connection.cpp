@@ -6,9 +6,10 @@ namespace {
 using client::Pipe;
 using client::World;
 
-ByteView zeros(size_t count) {
-  static const Bytes kZeros(1 << 20);
-  return ByteView(kZeros).first(std::min(count, kZeros.size()));
+// Wherever it is cut, it begins as a TLS hello does.
+ByteView filling(size_t count) {
+  static const Bytes kFilling(1 << 20, static_cast<uint8_t>(tls::ContentType::kHandshake));
+  return ByteView(kFilling).first(std::min(count, kFilling.size()));
 }
 
 size_t drain(auto& source, uint64_t id) {
@@ -57,7 +58,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
         id_(world.client().open(destination, world.now())) {}
   ~Proxied() override {
     if (world_.client().writable(id_) > 0) {
-      world_.client().write(id_, zeros(kGoodbye), world_.now());
+      world_.client().write(id_, filling(kGoodbye), world_.now());
     }
     world_.client().close(id_, tunnel::Ending::kReset, world_.now());
   }
@@ -65,8 +66,8 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   [[nodiscard]] client::StreamId id() const { return id_; }
 
   void serve_user() {
-    while (const size_t size = zeros(std::min(unsent_up_, world_.client().writable(id_))).size()) {
-      world_.client().write(id_, zeros(size), world_.now());
+    while (const size_t size = filling(std::min(unsent_up_, world_.client().writable(id_))).size()) {
+      world_.client().write(id_, filling(size), world_.now());
       written_(cover::Side::kClient, size);
       unsent_up_ -= size;
     }
@@ -120,7 +121,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   }
 
   void deliver_round() {
-    const ByteView round = zeros(std::min({unsent_down_, window_, tunnel_->writable(far_id_)}));
+    const ByteView round = filling(std::min({unsent_down_, window_, tunnel_->writable(far_id_)}));
     tunnel_->write(far_id_, round);
     written_(cover::Side::kServer, round.size());
     window_ = std::max(window_, 2 * round.size());

@@ -176,6 +176,20 @@ void Streams::fail_unanswered(Instant now) {
   }
 }
 
+void Streams::release_spares(Instant now) {
+  for (const StreamId id : spares_.take_due(now)) {
+    if (streams_.contains(id)) {
+      release(id);
+    }
+  }
+}
+
+void Streams::release(StreamId id) {
+  if (std::exchange(streams_.at(id).is_spare, false)) {
+    events_.push_back({Event::Kind::kReady, id});
+  }
+}
+
 void Streams::hold_starved(const Shortage& shortage, Instant now) {
   for (auto& [id, stream] : streams_) {
     if (stream.failure) {
@@ -266,6 +280,7 @@ void Streams::fail(StreamId id, tunnel::Ending ending) {
   if (!stream.ready) {
     hang_up(id, anywhere, tunnel::Ending::kReset);
   }
+  release(id);
   stream.failure = ending;
   events_.push_back({Event::Kind::kReadable, id});
 }
@@ -316,14 +331,15 @@ Newcomers Streams::newcomers(const Session& session) const {
   for (const auto& [within, id] : session.streams) {
     const Stream& stream = streams_.at(id);
     counts.connecting += stream.ready ? 0 : 1;
-    counts.greeting += stream.ready && !stream.hello.is_answered && stream.talking() ? 1 : 0;
+    counts.greeting += 
+        stream.ready && !stream.is_spare && !stream.hello.is_answered && stream.talking() ? 1 : 0;
   }
   return counts;
 }
 
 size_t Streams::writable(StreamId id) {
   const Stream& stream = streams_.at(id);
-  return stream.ready ? stream.tunnel().writable(stream.id()) : 0;
+  return stream.ready && !stream.is_spare ? stream.tunnel().writable(stream.id()) : 0;
 }
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
@@ -333,6 +349,7 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
   }
   stream.hello.bytes += stream.hello.is_answered ? 0 : bytes.size();
   stream.unanswered += bytes.size();
+  spares_.wrote(id, bytes, stream.hello.is_answered, now);
   stream.tunnel().write(stream.id(), bytes);
   stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.hello,
                                            stream.tunnel(), now);
@@ -382,6 +399,7 @@ void Streams::close(StreamId id, tunnel::Ending ending) {
   // The relay lets only a program's own reset overtake the bytes that it holds.
   const bool is_ours = ending != tunnel::Ending::kFinished && streams_.at(id).failure;
   hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
+  spares_.closed(id, streams_.at(id).destination.host);
   streams_.erase(id);
 }
 
@@ -421,6 +439,7 @@ void Streams::collect_events(Session& session, Instant now) {
     if (!streams_.at(id).ready) {
       handle_answer(id, session, *event, now);
     } else {
+      release(id);
       const bool has_room = event->kind == tunnel::Event::Kind::kWritable;
       events_.push_back({has_room ? Event::Kind::kWritable : Event::Kind::kReadable, id});
     }
@@ -443,7 +462,11 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
     stop_waiting(id);
     hang_up(id, [&](const Session& each) { return &each != &session; }, tunnel::Ending::kReset);
     stream.ready = true;
-    events_.push_back({Event::Kind::kReady, id});
+    stream.is_spare =
+        !stream.destination.is_association() && spares_.holds(id, stream.destination.host, now);
+    if (!stream.is_spare) {
+      events_.push_back({Event::Kind::kReady, id});
+    }
     for (const auto& [sent, datagram] : std::exchange(stream.early, {})) {
       if (now - sent < tunnel::DatagramSender::kLongestWait) {
         send_datagram(id, datagram.peer, datagram.payload, now);

@@ -4,6 +4,7 @@
 
 #include "client/health/shortage.hpp"
 #include "client/tunnels/session.hpp"
+#include "client/tunnels/spare_dials.hpp"
 #include "tunnel/stream_end.hpp"
 
 namespace refract::client {
@@ -58,6 +59,7 @@ class Streams {
   void set_room_is_scarce(bool is_scarce) { room_is_scarce_ = is_scarce; }
   void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
+  void release_spares(Instant now);
   // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
   // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
   void hold_starved(const Shortage& shortage, Instant now);
@@ -106,6 +108,8 @@ class Streams {
     bool patient = false;
     Purpose purpose = Purpose::kUnknown;
     bool ready = false;
+    // It is ready, and its program has yet to hear so.
+    bool is_spare = false;
     bool finished = false;
     Hello hello;
     // Written since anything was last read.
@@ -149,6 +153,7 @@ class Streams {
   void hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in, tunnel::Ending ending);
   void handle_answer(StreamId id, Session& session, const tunnel::Event& event, Instant now);
   void fail(StreamId id, tunnel::Ending ending);
+  void release(StreamId id);
 
   absl::btree_map<StreamId, Stream> streams_;
   // Oldest first.
@@ -164,6 +169,7 @@ class Streams {
   Instant delivered_to_page_ = Instant::min();
   // The same as gets_on_until_, for strides on a large seat.
   Instant browses_until_{};
+  SpareDials spares_;
   std::deque<Event> events_;
   StreamId next_ = 1;
   bool room_is_scarce_ = false;
