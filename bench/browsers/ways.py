@@ -1,6 +1,5 @@
 """The ways to the corpus. Each has a lab of its own, in which all tours are made side by side."""
 
-import secrets
 import sys
 import time
 from contextlib import nullcontext
@@ -8,11 +7,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Sequence
 
-from bench import users
+from bench import shadowsocks, users
 from bench.browsers import origin
 from bench.browsers.tour import Tour, ticks, walk
 from bench.users import Line
-from lab import censor, links, session, station
+from lab import censor, links, session
 from lab.plan import Host, Options
 from lab.runtime import CORES, Lab, in_parallel
 from lab.wiring import INTERNET
@@ -23,20 +22,6 @@ OURS = {**STATIONS, "lasting": Options(lasting=True)}
 WAYS = {**OURS, "direct": _BARE, "shadowsocks": _BARE}
 _USERS_PER_CORE = 2
 _SECONDS_BETWEEN_STARTS = 1.5
-_SHADOWSOCKS_PORT = 8388
-
-
-def _start_shadowsocks(lab: Lab) -> None:
-    """Its server stands beside the origin, which is the best place for it."""
-    server = lab.plan.origin
-    both = ["-p", _SHADOWSOCKS_PORT, "-k", secrets.token_hex(), "-m", "chacha20-ietf-poly1305",
-            "--no-delay", "-t", 600]
-    lab.spawn(server, "shadowsocks", ["ss-server", "-s", server.ipv4, "-s", server.ipv6, *both])
-    lab.wait_for(server, "shadowsocks", lambda: lab.listening(server, _SHADOWSOCKS_PORT))
-    for client in lab.plan.clients:
-        lab.spawn(client, "shadowsocks", ["ss-local", "-b", "127.0.0.1", "-l", station.PROXY_PORT,
-                                          "-s", server.ipv4 if client.ipv4 else server.ipv6, *both])
-        lab.wait_for(client, "shadowsocks", lambda: lab.listening(client, station.PROXY_PORT))
 
 
 def _settle(lab: Lab, client: Host) -> None:
@@ -65,7 +50,7 @@ def measure(way: str, wanted: Options, folder: Path, tours: Sequence[Tour]) -> L
             if way in OURS:
                 in_parallel(lambda client: _settle(lab, client), lab.plan.clients)
             elif way == "shadowsocks":
-                _start_shadowsocks(lab)
+                shadowsocks.start(lab, lab.plan.clients)
             began, before = time.monotonic(), ticks()
             walks = in_parallel(one, range(len(tours)), threads=at_once)
         total, idle, stolen = (after - earlier for after, earlier in zip(ticks(), before))

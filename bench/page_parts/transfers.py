@@ -62,8 +62,11 @@ def bulk(trial: Trial) -> list[Figure]:
     return [*figures, Figure("client's peak memory", mine_mb, "MB", theirs_mb, at_most=50)]
 
 
-def _serve_ssh(lab: Lab, folder: Path) -> None:
-    """A repository with one large file, behind a key that is made for this lab."""
+def serve_ssh(lab: Lab, folder: Path) -> str:
+    """A repository with one large file, behind a key that is made for this lab.
+
+    Returns ssh's settings for it.
+    """
     (folder / "repository").mkdir(parents=True)
     (folder / "repository/file").write_bytes(os.urandom(COPIED_BYTES))
     for words in ("init", "add file", "commit -m file", "repack -ad"):
@@ -77,15 +80,15 @@ def _serve_ssh(lab: Lab, folder: Path) -> None:
         "-o", f"AuthorizedKeysFile={folder}/key.pub", "-o", "StrictModes=no",
         "-o", "AuthenticationMethods=publickey", "-o", "Subsystem=sftp internal-sftp"])
     lab.wait_for(origin, "sshd", lambda: lab.listening(origin, SSH_PORT))
+    return (f"Port {SSH_PORT}\nIdentityFile {folder}/key\nStrictHostKeyChecking no\n"
+            f"UserKnownHostsFile {os.devnull}\nLogLevel ERROR\n")
 
 
 def ssh(trial: Trial) -> list[Figure]:
     """Both programs let only 2 MB be under way. Links that lose packets are left out, since those
     and not the window would set the direct rate."""
     lab, folder = trial.lab, trial.lab.dir / "ssh"
-    _serve_ssh(lab, folder)
-    settings = (f"Port {SSH_PORT}\nIdentityFile {folder}/key\nStrictHostKeyChecking no\n"
-                f"UserKnownHostsFile {os.devnull}\nLogLevel ERROR\n")
+    settings = serve_ssh(lab, folder)
     (folder / "direct").write_text(settings)
     (folder / "proxied").write_text(
         settings + "ProxyCommand nc.openbsd -X 5 -x 127.0.0.1:1080 %h %p\n")
