@@ -101,7 +101,8 @@ void ControlRequests::expect_tickets(SilencedReader reader) {
 
 void ControlRequests::ask(Session& session, Instant now) {
   tunnel::Tunnel& tunnel = *session.tunnel;
-  const bool refreshes = now >= session.requests.next_refresh;
+  const bool refreshes = now >= session.requests.next_refresh &&
+                         (session.requests.answered || !session.requests.tokens_asked);
   if (refreshes) {
     session.requests.profiles_asked.clear();
   }
@@ -116,7 +117,8 @@ void ControlRequests::ask(Session& session, Instant now) {
                         Writer().u64(bundle_.serial).bytes(bundle_part_.mark().encode()).view());
   }
   // Relays answer in order, and always give tokens. So those show that no bundle is still to come.
-  if (session.tokens.size() < kFewTokens && !std::exchange(session.requests.tokens_asked, true)) {
+  if ((session.tokens.size() < kFewTokens || !session.requests.answered) &&
+      !std::exchange(session.requests.tokens_asked, true)) {
     tunnel.send_message(MessageType::kWantTokens, {});
   }
   if (refreshes) {
@@ -160,7 +162,7 @@ void ControlRequests::handle_message(Session& session, const tunnel::Message& me
         session.tokens.push_back({in.array<16>(), in.array<32>()});
       }
       session.requests.tokens_asked = message.body.empty();
-      session.requests.answered = true;
+      session.requests.answered = now < session.requests.next_refresh || message.body.empty();
       break;
     case MessageType::kPlaces:
       session.tunnel->set_stream_limit(std::min<size_t>(session.requests.places, in.u32()));
@@ -224,6 +226,7 @@ void ControlRequests::complete_bundle(Session& session, ByteView rest) {
   if ((bundle_part_.add(from, in.rest()) && refresh_bundle(as_text(bundle_part_.take()))) ||
       !is_whole) {
     session.requests.next_refresh = {};
+    session.requests.answered &= is_whole;
   }
 }
 
