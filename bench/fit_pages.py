@@ -25,7 +25,7 @@ _MOST_SAMPLES = 900
 def _fit_network(present: Weights, crowd: Crowd, seed: int) -> Weights:
     """Demand comes sooner where it is met sooner, so the users' thrifts differ."""
     dice = random.Random(seed)
-    users = [user for _, user in crowd.browsing(6)] + crowd.others(6)
+    users = [user for _, user in crowd.browsing(6)] + crowd.others(3)
     with tempfile.TemporaryDirectory() as folder:
         files = [Path(folder, str(number)) for number in range(len(users))]
         model.play([{**user, "weights": present.for_model(), "samples": str(file),
@@ -44,9 +44,9 @@ def main() -> int:
     args = arguments.parse_args()
     crowd, fitted = Crowd(args.seed), weights.read()
     for part in args.parts:
-        fitted = (_fit_network(fitted, crowd, args.seed) if part == "network" else
-                  dials.fit(fitted, crowd, args.steps, args.seed))
-        weights.write(fitted)
+        for fitted in ([_fit_network(fitted, crowd, args.seed)] if part == "network" else
+                       dials.fit(fitted, crowd, args.steps, args.seed)):
+            weights.write(fitted)
     print(f"Wrote {weights.SOURCE}, with seed {args.seed}.")
     return 0
 

@@ -6,12 +6,12 @@ from numpy.typing import NDArray
 Array = NDArray[numpy.float32]
 
 # As in src/client/planning/page_forecast.hpp and page_signs.hpp.
-SIGNS, SPANS, HIDDEN = 28, 8, 24
+SIGNS, SPANS, HIDDEN = 32, 8, 32
 COLUMNS = SIGNS + 3 * SPANS
 _UP_UNIT, _DOWN_UNIT = 300, 10e3
 # The bytes that come are below the low outlook so often, and below the high one so often.
 QUANTILES = (0.4, 0.75)
-_BATCH, _STEPS, _RATE = 512, 15_000, 0.01
+_BATCH, _STEPS, _RATE = 512, 30_000, 0.01
 
 
 def _targets(rows: Array, quantiles: tuple[float, float]) -> tuple[Array, Array]:

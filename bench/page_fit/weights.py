@@ -13,7 +13,7 @@ from lab.runtime import ROOT
 
 SOURCE = ROOT / "src" / "client" / "planning" / "page_weights.cpp"
 # As in src/client/planning/page_forecast.hpp. So many of the signs move the dials.
-DIALS, DIAL_SIGNS = 22, 7
+DIALS, DIAL_SIGNS = 22, 11
 _SHAPES = (HIDDEN, SIGNS + 1), (5 * SPANS, HIDDEN + 1), (DIALS, DIAL_SIGNS + 1)
 _TEXT = """// Written by `./run bench fit_pages`. Do not edit it.
 
@@ -33,7 +33,8 @@ constexpr PageWeights kLearnedPageWeights{
 
 
 def rows(layer: Array) -> Any:
-    return layer.astype(float).round(3).tolist()
+    """As the client has them. Here a layer has a row for each output."""
+    return layer.swapaxes(-1, -2).astype(float).round(3).tolist()
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,7 @@ class Weights:
 def read() -> Weights:
     numbers = numpy.array(re.findall(r"-?\d+\.\d+", SOURCE.read_text()), numpy.float32)
     ends = numpy.cumsum([numpy.prod(shape) for shape in _SHAPES])
-    return Weights(*(part.reshape(shape)
+    return Weights(*(part.reshape(shape[::-1]).T
                      for part, shape in zip(numpy.split(numbers, ends), _SHAPES)))
 
 
@@ -61,5 +62,5 @@ def _braced(numbers: Array) -> str:
 
 
 def write(weights: Weights) -> None:
-    SOURCE.write_text(_TEXT % "".join(f".{name} = {_braced(layer)}"
+    SOURCE.write_text(_TEXT % "".join(f".{name} = {_braced(layer.T)}"
                                       for name, layer in vars(weights).items()))

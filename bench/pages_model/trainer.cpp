@@ -59,21 +59,23 @@ void Trainer::note_written(Side writer, size_t bytes) {
 
 json Trainer::load(const std::function<json()>& page) {
   const auto counted = [&] {
-    const size_t before = world_->dialled;
+    std::vector<size_t> flows;
+    std::ranges::transform(world_->sites, std::back_inserter(flows), &client::Site::flows);
     json line = page();
-    line["flows"] = world_->dialled - before;
+    std::ranges::transform(world_->sites, flows, flows.begin(), std::minus(), &client::Site::flows);
+    line["flows"] = flows;
     return line;
   };
   if (!task_.contains("dials")) {
     return counted();
   }
-  const json& pair = task_["dials"].at(pages_++);
-  pair[1].get_to(weights_.dials);
-  json other = in_copy(counted);
-  pair[0].get_to(weights_.dials);
-  json line = counted();
-  line["other"] = std::move(other);
-  return line;
+  const json& trials = task_["dials"].at(pages_++);
+  json lines;
+  for (const json& dials : trials) {
+    dials.get_to(weights_.dials);
+    lines.push_back(&dials == &trials.back() ? counted() : in_copy(counted));
+  }
+  return lines;
 }
 
 void Trainer::write_samples() const {

@@ -4,7 +4,7 @@
 //
 // - `weights`, which take the place of the page forecast's own;
 // - `samples`, a file to which every forecast's signs are added, with what really followed;
-// - `dials`, a pair of alternatives for each page. Both are tried from the same state.
+// - `dials`, some alternatives for each page. All are tried from the same state.
 
 #include <nlohmann/json.hpp>
 
@@ -19,7 +19,7 @@ class Trainer {
   void watch(const client::World& world) { world_ = &world; }
   void forecast(const client::PageSigns& signs, client::Demand& demand);
   void note_written(cover::Side writer, size_t bytes);
-  // Adds the page's `flows` to its line, and as `other` the line of the second alternative.
+  // Adds the page's `flows` to each decoy to its line. With `dials`, returns a line for each.
   nlohmann::json load(const std::function<nlohmann::json()>& page);
   // Rows of floats: the signs, and by each span's end the bytes up, those down, and the exchanges.
   void write_samples() const;

@@ -120,12 +120,15 @@ User::Lines User::poll(size_t pages) {
   constexpr size_t kSmallPage = 30'000;
   Lines lines;
   while (lines.size() < pages) {
-    const Instant next = world_.now() + 1min;
-    const uint64_t before = wire();
-    lines.push_back(play(only(kSmallPage, 0)));
-    hosts_.clear();
-    world_.run(std::max(next - world_.now(), 0ns));
-    lines.back()["wire"] = wire() - before;
+    lines.push_back(loader_([&] {
+      const Instant next = world_.now() + 1min;
+      const uint64_t before = wire();
+      nlohmann::json line = play(only(kSmallPage, 0));
+      hosts_.clear();
+      world_.run(std::max(next - world_.now(), 0ns));
+      line["wire"] = wire() - before;
+      return line;
+    }));
   }
   return lines;
 }

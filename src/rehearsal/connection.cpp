@@ -66,7 +66,8 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   [[nodiscard]] client::StreamId id() const { return id_; }
 
   void serve_user() {
-    while (const size_t size = filling(std::min(unsent_up_, world_.client().writable(id_))).size()) {
+    while (const size_t size =
+               filling(std::min(unsent_up_, world_.client().writable(id_))).size()) {
       world_.client().write(id_, filling(size), world_.now());
       written_(cover::Side::kClient, size);
       unsent_up_ -= size;

@@ -18,7 +18,7 @@ class DemandTest : public testing::Test {
   }
 
   void exchange(size_t answer) {
-    model_.wrote(kHost, 100, {}, tunnel_, now_);
+    model_.wrote(kHost, 100, false, tunnel_, now_);
     now_ += 200ms;
     announce(stream_, extent_ += answer);
     patience();
@@ -41,6 +41,13 @@ class DemandTest : public testing::Test {
   }
 
   Demand predict() { return model_.predict(tunnel_, {true, {}, {}, 80ms}, now_); }
+  // What the page forecast is shown, if it is asked.
+  std::optional<PageSigns> as_page() {
+    std::optional<PageSigns> shown;
+    const auto forecast = [&](const PageSigns& signs, Demand&) { shown = signs; };
+    model_.predict(tunnel_, {true, {}, {}, 80ms, {}, 0, forecast}, now_);
+    return shown;
+  }
   float patience() { return predict().patience; }
 
   static constexpr const char* kHost = "blocked.example";
@@ -59,10 +66,13 @@ TEST_F(DemandTest, ASlowPageIsServedMorePatientlyButTheNextIsNot) {
   const float at_first = patience();
   for (int count = 0; count < 60; ++count) {
     exchange(20'000);
+    if (count == 20) {
+      EXPECT_GT(patience(), 2 * at_first);
+    }
   }
-  EXPECT_GT(patience(), 2 * at_first);
+  EXPECT_GT(patience(), at_first);
   open();
-  EXPECT_FLOAT_EQ(patience(), at_first);
+  EXPECT_EQ(as_page().value().values[PageSigns::kAge], 0);
 }
 
 TEST_F(DemandTest, APageThatFollowsWithinSecondsStartsAfresh) {
@@ -76,14 +86,14 @@ TEST_F(DemandTest, APageThatFollowsWithinSecondsStartsAfresh) {
   EXPECT_GT(patience(), 1.2 * at_first);
   now_ += 2s;
   open();
-  EXPECT_LT(patience(), 1.1 * at_first);
+  EXPECT_EQ(as_page().value().values[PageSigns::kAge], 0);
 }
 
 TEST_F(DemandTest, WavesFromSeveralHostsAreNoVideo) {
   const auto is_video = [&](int hosts) {
     for (int round = 0; round < 4; ++round) {
       for (int host = 1; host < hosts; ++host) {
-        model_.wrote(std::to_string(host), 100, {}, tunnel_, now_);
+        model_.wrote(std::to_string(host), 100, false, tunnel_, now_);
       }
       const uint64_t from = extent_;
       exchange(300'000);
@@ -97,21 +107,13 @@ TEST_F(DemandTest, WavesFromSeveralHostsAreNoVideo) {
   EXPECT_FALSE(is_video(3));
 }
 
-TEST_F(DemandTest, ABurstIsABrowsersOnceItsStreamsWriteInIt) {
-  const auto is_learned = [&](std::initializer_list<size_t> hellos) {
+TEST_F(DemandTest, EveryProgramsPageHasTheSameForecast) {
+  for (const size_t hello : {0, 517, 1990, 50'000}) {
     now_ += 1min;
-    for (const size_t hello : hellos) {
-      model_.wrote(kHost, 20'000, {hello, true}, tunnel_, now_);
-    }
-    bool asked = false;
-    const auto forecast = [&](const PageSigns&, Demand&) { asked = true; };
-    model_.predict(tunnel_, {true, {}, {}, 80ms, {}, 0, forecast}, now_);
-    return asked;
-  };
-  EXPECT_TRUE(is_learned({1990}));
-  EXPECT_FALSE(is_learned({517})) << "another program";
-  EXPECT_FALSE(is_learned({50'000})) << "an upload with no TLS";
-  EXPECT_TRUE(is_learned({517, 1990, 517})) << "a page beside another program";
+    model_.wrote(kHost, hello, true, tunnel_, now_);
+    model_.wrote(kHost, 20'000, false, tunnel_, now_);
+    EXPECT_TRUE(as_page()) << hello;
+  }
 }
 
 TEST_F(DemandTest, ABrowserThatDialsGetsRoomForItsHellosButOneThatHangsUpGetsNone) {
@@ -120,7 +122,7 @@ TEST_F(DemandTest, ABrowserThatDialsGetsRoomForItsHellosButOneThatHangsUpGetsNon
     return total(model_.predict(tunnel_, {true, {}, {}, 80ms, dialling}, now_).expected[1].*way,
                  1s);
   };
-  model_.wrote(kHost, 24, {1990, true}, tunnel_, now_);
+  model_.wrote(kHost, 24, false, tunnel_, now_);
   EXPECT_LT(within_a_second(&Forecast::down), 10'000);
   const float for_none = within_a_second(&Forecast::up);
   for (int count = 0; count < 8; ++count) {
@@ -154,7 +156,7 @@ TEST_F(DemandTest, TheLateWaveOfALargePageIsNotTakenForADownload) {
     predict();
   }
   announce(stream_, 5'000'000);
-  EXPECT_LT(total(predict().expected.back().down), 55'000);
+  EXPECT_TRUE(as_page());
 }
 
 TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
@@ -182,7 +184,7 @@ TEST_F(DemandTest, RoomIsOrderedAheadForABatchButNotForAVideo) {
       tunnel_.consume(stream_, 150'000);
       now_ += pause;
     }
-    model_.wrote(kHost, 100, {}, tunnel_, now_);
+    model_.wrote(kHost, 100, false, tunnel_, now_);
     return total(predict().expected.back().down);
   };
   open();
@@ -193,7 +195,7 @@ TEST_F(DemandTest, RoomIsOrderedAheadForABatchButNotForAVideo) {
 TEST_F(DemandTest, WhatFollowsALongLoginIsATransferFromItsStart) {
   open();
   exchange(50'000);
-  const float of_a_page = patience();
+  EXPECT_TRUE(as_page());
   now_ += 1min;
   extent_ = 0;
   open();
@@ -201,7 +203,8 @@ TEST_F(DemandTest, WhatFollowsALongLoginIsATransferFromItsStart) {
     exchange(300);
   }
   exchange(50'000);
-  EXPECT_LT(patience(), 0.7 * of_a_page);
+  EXPECT_FALSE(as_page());
+  EXPECT_TRUE(predict().is_download);
 }
 
 }  // namespace

@@ -136,6 +136,8 @@ struct LongSilence : ClientTest {
 
   Duration longest_wait_of_a_chat() {
     const StreamId id = open();
+    // By listening, the client learns that the lightest decoy serves.
+    world_.run(20s);
     Duration longest{};
     for (Duration span = 100s; span < 120s; span += 1s) {
       route_all(Route::kUntapped);

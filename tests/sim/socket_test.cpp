@@ -8,15 +8,20 @@ namespace refract::sim {
 namespace {
 
 TEST(Sockets, EndAsTheirScriptsHaveItThoughRelaysDieMeanwhile) {
-  Report report = simulate({.users = 2,
-                            .decoys = 1,
-                            .sockets = true,
-                            .faults = {Fault::kKillRelay},
-                            .fault_gap = 2s,
-                            .lone = true});
-  EXPECT_THAT(report.violations, testing::IsEmpty());
-  EXPECT_GT(report.counts["ends: successor's close"], 0);
-  EXPECT_GT(report.counts["bytes: users'"], 0);
+  uint64_t closes = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Report report = simulate({.seed = seed,
+                              .users = 2,
+                              .decoys = 1,
+                              .sockets = true,
+                              .faults = {Fault::kKillRelay},
+                              .fault_gap = 2s,
+                              .lone = true});
+    EXPECT_THAT(report.violations, testing::IsEmpty());
+    EXPECT_GT(report.counts["bytes: users'"], 0);
+    closes += report.counts["ends: successor's close"];
+  }
+  EXPECT_GT(closes, 0);
 }
 
 }  // namespace

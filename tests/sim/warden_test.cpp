@@ -193,8 +193,10 @@ TEST(Warden, LeavesNoMoreTrafficOnALinkThanThereIsWithoutIt) {
 }
 
 TEST(Warden, ADeadFlowDrawsAResetThroughTheLastLinkEvenIfItsTapIsSlow) {
-  const auto unanswered = [](bool is_slow) {
-    Stage stage(Stage::with(Plant::kNone, 2));
+  const auto unanswered = [](bool is_slow, uint64_t seed) {
+    Scenario scenario = Stage::with(Plant::kNone, 2);
+    scenario.seed = seed;
+    Stage stage(scenario);
     stage.world.network->reroute_all({{1}, {0}});
     EXPECT_TRUE(stage.has_handoff_within(10s));
     stage.strike(kTapPowerLoss);
@@ -207,8 +209,12 @@ TEST(Warden, ADeadFlowDrawsAResetThroughTheLastLinkEvenIfItsTapIsSlow) {
       return each.grant_used && each.last_asked > std::max(each.last_answered, died + 7s);
     });
   };
-  ASSERT_EQ(unanswered(false), 0);
-  KNOWN_BUG(3621, { EXPECT_EQ(unanswered(true), 0); });
+  // Only a flow that is long enough still asks by then.
+  const auto of_three_runs = [&](bool is_slow) {
+    return unanswered(is_slow, 1) + unanswered(is_slow, 2) + unanswered(is_slow, 3);
+  };
+  ASSERT_EQ(of_three_runs(false), 0);
+  KNOWN_BUG(3621, { EXPECT_EQ(of_three_runs(true), 0); });
 }
 
 TEST(Warden, MovesTheRoutesOfATapThatIsDrainedAndResumed) {

@@ -1,5 +1,5 @@
-// The figures here were fitted to lab-web's pages and transfers: see
-// journal/decisions/scheduler.md. A browser's page is left to page_forecast.hpp.
+// A page is left to page_forecast.hpp. The figures for other uses were fitted in virtual time: see
+// journal/decisions/scheduler.md.
 
 #include "client/planning/demand.hpp"
 
@@ -17,62 +17,21 @@ struct Guess {
 // Of the bytes downward that are guessed, these shares come if little does, and if much does.
 constexpr std::array kShares{0.22F, 0.55F};
 
-// A new stream is most often a TLS connection, so a request follows its handshake.
-constexpr Guess kRequest{510, 1.8F, 0.87F};
-constexpr size_t kMostOpened = 16;
-// A burst begins with a few exchanges, which fetch a document. That names further objects. Their
-// span is long, since room that a visit brings seconds later may serve a later wave.
-constexpr Guess kOpening{3.8F, 1.3F, 8.8F};
-constexpr Guess kObjects{800e3, 9.5F, 28};
-// The more of a page has come, the less of that is still to come.
-constexpr float kFirstWave = 1.6e6;
-// An answer follows what a program wrote, and often the program's next word follows that.
-constexpr Guess kRejoinder{0.45F, 0.6F, 1.2F};
-constexpr float kLastRejoinder = 5e6;
-// Once a wave of objects is through, the browser asks for the next. For each byte so far.
-constexpr Guess kNextWave{1.2F, 0.78F, 6.5F};
-// The larger a page has grown, the less likely is another wave.
-constexpr float kLastWave = 690e3;
-// A backlog gets this share of the link in the end, whatever room there is for it yet.
-constexpr float kLeastShare = 0.35F;
-// Exchanges a second while there is a backlog, which needs acknowledgements and credit.
-constexpr float kBacklogExchanges = 0.078F;
-// Times are in round trips of this length, and only in part in the real ones.
 constexpr float kUsualRoundTrip = 0.08F;
-constexpr float kRealShare = 0.25F;
 
-// A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
+// A host of which nothing is known may serve pages of any size.
 constexpr float kWholePage = 1e6;
-// A page's user waits for its last byte, however few are before that.
-constexpr Worth kPageWorth{{1.6F, 770, 0.69F}, {2.8F, 180e3, 0.8F}, 0, {3.6F, 930}, {0.9F, 14e3}};
-// A visit that starts later cannot bring room within so many round trips.
-constexpr float kLeadTime = 7;
-constexpr float kPagePatience = 1;
-// Haste is spent on pages that can still be quick. A second matters less once the bytes in sight,
-// at this rate, would end a page after so many seconds.
+// The bytes in sight, at this rate, say how soon a page could be over.
 constexpr float kPageRate = 1.8e6;
-constexpr float kSlowPage = 2.6F;
-constexpr float kSlowPatience = 3;
-// For a browser's page that begins here, and by degrees.
-constexpr float kLatePage = 2;
-// A slow page waits for the later scenes of visits that are paid for. After so many seconds they
-// are over, and what is left is worth as much as any backlog.
-constexpr float kOldPage = 7;
-constexpr float kPageWire = 2.5F;
 constexpr float kMostPageWire = 8;
-// The guesses overrate light visits, many of which would serve the same few exchanges.
-constexpr float kPageSurcharge = 1.4F;
-// Cover for a page that is far smaller than a visit would be many times its size.
-constexpr float kTinyPage = 100e3;
-constexpr float kTinyPatience = 2;
+// Wire bytes for each one upward, by sites of light visits. Beyond that no decoy has much room.
+constexpr float kDearUpward = 40;
 
 constexpr Duration kQuietAfter = 3s;
 // A stream that opens after this much quiet is for the next page.
 constexpr Duration kBetweenPages = 1s;
-// A stream that opens this late in a burst, is for the next page, though the user never paused. So
-// is one after so many, unless a browser opens them.
+// A stream that opens this late in a burst is for the next page, though the user never paused.
 constexpr Duration kLongestPage = 10s;
-constexpr size_t kMostPageStreams = 16;
 constexpr Duration kWaveLife = 650ms;
 constexpr float kLastWords = 1000;
 // An answer this small is a push, to which no reply is expected.
@@ -144,19 +103,6 @@ void expect_steadily(Series& series, float per_second, float seconds) {
   spread(series, {per_second * seconds, 0, 1}, 1, 0, std::max(seconds, width_of(0)));
 }
 
-// In how many seconds the known backlog will have come.
-float through_in(const Demand& demand, const Series& room) {
-  float left = demand.down;
-  float seconds = 0;
-  for (size_t bin = 0; bin < kBins && left > 0; ++bin) {
-    const float link = demand.link_down * width_of(bin);
-    const float served = std::min(std::max(room[bin], kLeastShare * link), link);
-    seconds += width_of(bin) * std::min(left / served, 1.0F);
-    left -= served;
-  }
-  return seconds;
-}
-
 // In how many seconds there will have been room for `backlog`.
 float lasts(float backlog, const Series& room) {
   float seconds = 0;
@@ -183,13 +129,12 @@ DemandModel::DemandModel(std::shared_ptr<History> history)
 
 void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
                                 Instant now) {
-  if ((now - last_active_ > kBetweenPages || now - burst_.began > kLongestPage ||
-       (burst_.streams == kMostPageStreams && !burst_.is_browsers)) &&
+  if ((now - last_active_ > kBetweenPages || now - burst_.began > kLongestPage) &&
       !is_small_talk()) {
     begin_burst(host, tunnel, now);
   }
   spoke(host, tunnel, now);
-  if (opened_.size() == kMostOpened) {
+  if (opened_.size() == kBulkStreams) {
     opened_.pop_front();
   }
   opened_.push_back(now);
@@ -198,18 +143,18 @@ void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& t
   ++burst_.streams;
 }
 
-void DemandModel::wrote(const std::string& host, size_t bytes, const Hello& hello,
+void DemandModel::wrote(const std::string& host, size_t bytes, bool is_hello,
                         const tunnel::Tunnel& tunnel, Instant now) {
   const bool apart = now - last_spoke_ > kTick;
   const bool is_prompt = now - last_answered_ < kPrompt;
   spoke(host, tunnel, now);
   const auto amount = static_cast<float>(bytes);
-  if (bytes > 0) {
-    burst_.is_browsers = hello.is_browsers() || (burst_.is_browsers && burst_.up > 0);
+  if (is_hello && bytes > 0) {
+    history_->note_hello(amount);
   }
   burst_.up += amount;
   writes_.add(amount, now);
-  (hello.is_answered ? requests_ : hellos_).add(amount, now);
+  (is_hello ? hellos_ : requests_).add(amount, now);
   if (tunnel.unsent() <= bytes) {
     sending_since_ = now;
   }
@@ -248,7 +193,7 @@ void DemandModel::begin_burst(const std::string& host, const tunnel::Tunnel& tun
   observe(tunnel, now);
   batch_ = 0;
   const auto before = history_->bytes_of(host);
-  burst_ = {host, now, before.value_or(kWholePage), before.has_value(), burst_.is_browsers};
+  burst_ = {host, now, before.value_or(kWholePage), before.has_value()};
   last_active_ = now;
 }
 
@@ -281,8 +226,7 @@ bool DemandModel::spans_hosts(Instant now) const {
 
 // A large object is part of a page if streams were opened for others lately.
 bool DemandModel::is_bulk(Instant now) const {
-  const bool in_page =
-      burst_.streams > kBulkStreams && now - opened_[opened_.size() - kBulkStreams] < kPageSpan;
+  const bool in_page = burst_.streams > kBulkStreams && now - opened_.front() < kPageSpan;
   const float least_down = burst_.turns >= kLoginTurns ? kLoginBytes : kBulkDown;
   return !in_page && !spans_hosts(now) && (burst_.down > least_down || burst_.up > kBulkUp);
 }
@@ -311,11 +255,9 @@ Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting
     }
   } else if (is_bulk(now)) {
     expect_bulk(demand, now);
-  } else if (burst_.is_browsers) {
+  } else {
     demand.most_wire_per_useful = kMostPageWire;
     setting.forecast_page(signs(demand, setting, now), demand);
-  } else {
-    expect_page(demand, setting, now);
   }
   return demand;
 }
@@ -347,8 +289,14 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   signs.set(kWritten, burst_.up, 1000);
   signs.set(kAwaited, demand.down, 30e3);
   signs.set(kLinkRate, std::min(demand.link_down, 12e6F), 400e3);
-  signs.set(kUpwardPrice, std::min(setting.upward_price, 100.0F), 4);
-  signs.set(kLateness, std::min(age + demand.down / kPageRate - kLatePage, 2.0F), 0.5F);
+  signs.set(kUpwardPrice, std::min(setting.upward_price, kDearUpward), 4);
+  const float soonest_end = age + demand.down / kPageRate;
+  signs.set(kLateness, std::min(soonest_end - 2, 2.0F), 0.5F);
+  // A slow page can wait for the later scenes of visits that are paid for, until those are over.
+  const float scenes_left = std::clamp(7 - age, 0.5F, 2.0F) / 2;
+  signs.set(kOverdue, scenes_left * std::min(soonest_end - 2.3F, 0.6F), 0.35F);
+  signs.set(kScarcity, std::min(setting.upward_price - kDearUpward, 60.0F), 35);
+  signs.set(kSmallness, kWholePage / std::max(burst_.expected, burst_.up + burst_.down) - 1, 4);
   signs.set(kRoundTrip, std::min(ratio(setting.round_trip, 1s), 0.3F), 0.04F);
   signs.set(kUnsent, demand.up, 300);
   signs.set(kUnsentLasts, lasts(demand.up, setting.supply.up), 0.1F);
@@ -358,6 +306,7 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   signs.set(kStreams, static_cast<float>(burst_.streams), 0.5F);
   signs.set(kHostsPages, burst_.expected, 50e3);
   signs.set(kHostIsKnown, burst_.is_known ? 1 : 0, 0.5F);
+  signs.set(kUsualHello, history_->usual_hello(), 500);
   signs.set(kConnecting, static_cast<float>(setting.newcomers.connecting), 0.5F);
   signs.set(kGreeting, static_cast<float>(setting.newcomers.greeting), 0.5F);
   openings_.show(signs, kOpenedNow, 0.5F, now);
@@ -366,43 +315,6 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   announcements_.show(signs, kAnnouncedNow, 10e3, now);
   arrivals_.show(signs, kReceivedNow, 10e3, now);
   return signs;
-}
-
-void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant now) const {
-  const float size = std::max(burst_.expected, burst_.up + burst_.down);
-  const float weight = std::min(size / kWholePage, 1.0F);
-  const float round_trip = std::lerp(kUsualRoundTrip, ratio(setting.round_trip, 1s), kRealShare);
-  const auto expect = [&](Series& series, const Guess& guess, float times, Instant sign) {
-    spread(series, guess, times, ratio(sign - now, 1s), round_trip);
-  };
-  Forecast guessed;
-  for (const Instant opened : opened_) {
-    expect(guessed.up, kRequest, 1, opened);
-  }
-  expect(demand.exchanges, kOpening, 1, burst_.began);
-  expect(guessed.down, kObjects, weight * std::exp(-burst_.down / kFirstWave), burst_.began);
-  expect(demand.exchanges, kRejoinder, std::exp(-burst_.down / kLastRejoinder), last_spoke_);
-  if (demand.down > kPushBytes) {
-    const float end = through_in(demand, setting.supply.down);
-    const float chance = std::exp(-burst_.down / kLastWave);
-    expect_steadily(demand.exchanges, kBacklogExchanges, end);
-    spread(guessed.down, kNextWave, chance * burst_.down, end, round_trip);
-  }
-  demand.expected = outcomes_of(guessed);
-  demand.wire_per_useful = kPageWire;
-  demand.surcharge = kPageSurcharge;
-  if (size < kTinyPage) {
-    demand.patience = kTinyPatience;
-    return;
-  }
-  demand.most_wire_per_useful = kMostPageWire;
-  const float age = ratio(now - burst_.began, 1s);
-  if (age < kOldPage) {
-    demand.worth = kPageWorth;
-    demand.worth.fades_from = kLeadTime * ratio(setting.round_trip, 1s);
-  }
-  const bool is_slow = age + demand.down / kPageRate > kSlowPage;
-  demand.patience = is_slow ? kSlowPatience : kPagePatience;
 }
 
 void DemandModel::expect_bulk(Demand& demand, Instant now) const {

@@ -67,15 +67,6 @@ struct Demand {
   float link_down = 0;
 };
 
-// What a program writes to a stream before its first answer.
-struct Hello {
-  size_t bytes = 0;
-  bool is_answered = false;
-
-  // A browser's TLS hello has a post-quantum key, and is several times as long as most others.
-  [[nodiscard]] bool is_browsers() const { return bytes >= 1400 && bytes <= 2800; }
-};
-
 // The streams of a tunnel that have yet to be of use.
 struct Newcomers {
   // The relay has not confirmed them.
@@ -106,8 +97,9 @@ class DemandModel {
   explicit DemandModel(std::shared_ptr<History> history);
 
   void opened_stream(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
-  void wrote(const std::string& host, size_t bytes, const Hello& hello,
-             const tunnel::Tunnel& tunnel, Instant now);
+  // A hello is what a program writes to a stream before its first answer.
+  void wrote(const std::string& host, size_t bytes, bool is_hello, const tunnel::Tunnel& tunnel,
+             Instant now);
 
   Demand predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now);
   [[nodiscard]] Instant last_spoke() const { return last_spoke_; }
@@ -124,8 +116,6 @@ class DemandModel {
     // What that host's bursts have lately come to, if it is known.
     float expected = 0;
     bool is_known = false;
-    // A browser has written in it. Until anything is written, the last burst stands for it.
-    bool is_browsers = false;
     float up = 0;
     float down = 0;
     size_t streams = 0;
@@ -141,7 +131,6 @@ class DemandModel {
   [[nodiscard]] bool is_bulk(Instant now) const;
   void expect_talk(Demand& demand, const Setting& setting, Instant now) const;
   [[nodiscard]] PageSigns signs(const Demand& demand, const Setting& setting, Instant now) const;
-  void expect_page(Demand& demand, const Setting& setting, Instant now) const;
   void expect_bulk(Demand& demand, Instant now) const;
 
   std::shared_ptr<History> history_;

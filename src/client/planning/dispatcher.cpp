@@ -5,6 +5,9 @@
 namespace refract::client {
 namespace {
 
+constexpr Duration kUsualSpacing = Scheduler().spacing;
+constexpr float kBytesOfATurnsSecond = 300e3;
+
 // With the budget of ports used up, a download's flow costs as much as this many bytes more.
 constexpr float kLastPort = 3e6;
 
@@ -39,6 +42,11 @@ std::optional<Pick> Dispatcher::choose(Need need, Instant now) const {
   }
   Prices asked = prices();
   asked.upward = flows_.uplink.seconds_per_byte(now);
+  // Where flows are spaced, a light one takes the turn of one that could have brought much.
+  if (std::holds_alternative<goal::Carry>(need.goal)) {
+    asked.flow_bytes +=
+        kBytesOfATurnsSecond * ratio(std::max(spacing(now) - kUsualSpacing, 0ns), 1s);
+  }
   pass_over_clogging(need, asked.upward);
   if (need.payment == Payment::kPorts) {
     if (!ports_.allows(now)) {

@@ -29,7 +29,12 @@ class History {
     return found == hosts_.end() ? std::nullopt : std::optional(found->second.bytes);
   }
 
+  // New streams will need as much room upward as the latest ones' hellos did.
+  void note_hello(float bytes) { hello_ = std::lerp(hello_, std::min(bytes, kLargestHello), 0.5F); }
+  [[nodiscard]] float usual_hello() const { return hello_; }
+
  private:
+  static constexpr float kLargestHello = 2500;
   static constexpr size_t kMostHosts = 256;
 
   struct Entry {
@@ -38,6 +43,7 @@ class History {
   };
 
   std::map<std::string, Entry> hosts_;
+  float hello_ = 1000;
 };
 
 }  // namespace refract::client

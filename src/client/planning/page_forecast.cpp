@@ -1,7 +1,5 @@
 #include "client/planning/page_forecast.hpp"
 
-#include <numeric>
-
 #include "client/planning/demand.hpp"
 
 namespace refract::client {
@@ -13,6 +11,9 @@ constexpr float kUpUnit = 300;
 constexpr float kDownUnit = 10e3;
 // No output stands for more than e to this power of its unit.
 constexpr float kLargestSum = 6.5F;
+// Signs that seldom come together must make a page neither cost nor wait without bound.
+constexpr float kLeastPatience = 0.25F;
+constexpr float kMostPatience = 3.2F;
 
 enum Dial : uint8_t {
   kPatience,
@@ -41,13 +42,16 @@ enum Dial : uint8_t {
 };
 static_assert(kExchangeReach + 1 == PageWeights::kDials);
 
-template <size_t kRows, size_t kColumns>
-std::array<float, kRows> through(const std::array<std::array<float, kColumns>, kRows>& layer,
-                                 std::span<const float> inputs) {
-  std::array<float, kRows> outputs{};
-  std::ranges::transform(layer, outputs.begin(), [&](const auto& row) {
-    return std::inner_product(row.begin(), row.end() - 1, inputs.begin(), row.back());
-  });
+template <size_t kOutputs, size_t kRows>
+std::array<float, kOutputs> through(const std::array<std::array<float, kOutputs>, kRows>& layer,
+                                    std::span<const float> inputs) {
+  std::array<float, kOutputs> outputs = layer.back();
+  for (size_t row = 0; row + 1 < kRows; ++row) {
+    const float input = inputs[row];
+    for (size_t output = 0; output < kOutputs; ++output) {
+      outputs[output] += input * layer[row][output];
+    }
+  }
   return outputs;
 }
 
@@ -57,7 +61,7 @@ Series series_of(std::span<const float> sums, float unit, float reach) {
   Series series{};
   float before = 0;
   for (size_t span = 0; span < kSpans; ++span) {
-    const float sum = std::max(unit * std::expm1(std::min(sums[span], kLargestSum)), before);
+    const float sum = std::max(unit * (std::exp(std::min(sums[span], kLargestSum)) - 1), before);
     const size_t first = PageWeights::kSpanBins[span];
     const size_t end = PageWeights::kSpanBins[span + 1];
     const float rate =
@@ -92,7 +96,7 @@ void forecast_page(const PageWeights& weights, const PageSigns& signs, Demand& d
                   .fades_from = dials[kFadesFrom],
                   .request = {dials[kRequestWeight], dials[kRequestBytes]},
                   .answer = {dials[kAnswerWeight], dials[kAnswerBytes]}};
-  demand.patience = dials[kPatience];
+  demand.patience = std::clamp(dials[kPatience], kLeastPatience, kMostPatience);
   demand.wire_per_useful = dials[kWirePerUseful];
   demand.surcharge = dials[kSurcharge];
   demand.flow_surcharge = dials[kFlowSurcharge];

@@ -1,6 +1,6 @@
 #pragma once
 
-// The coming demand of a browser's page, and what waiting for it is worth, from its signs. Both
+// The coming demand of a page, and what waiting for it is worth, from its signs. Both
 // were learned from page loads in virtual time by `./run bench fit_pages`: see
 // journal/decisions/page-forecast.md.
 
@@ -16,14 +16,14 @@ struct PageWeights {
   // The forecast has one figure for each of these spans, given by the bins at which they begin.
   static constexpr std::array<size_t, 9> kSpanBins{0, 2, 5, 8, 11, 14, 17, 20, kBins};
   static constexpr size_t kSpans = kSpanBins.size() - 1;
-  static constexpr size_t kHidden = 24;
+  static constexpr size_t kHidden = 32;
   // Bytes up and down if little comes, the same if much does, and exchanges.
   static constexpr size_t kSeries = 5;
   static constexpr size_t kDials = 22;
 
-  // Each row has a weight for each input, and then a bias.
-  template <size_t kRows, size_t kInputs>
-  using Layer = std::array<std::array<float, kInputs + 1>, kRows>;
+  // Each input has a row, with a weight for each output. The last row has the biases.
+  template <size_t kOutputs, size_t kInputs>
+  using Layer = std::array<std::array<float, kOutputs>, kInputs + 1>;
 
   // A network with one hidden layer. It gives the logarithm of each series' sum by each span's end.
   Layer<kHidden, PageSigns::kCount> hidden;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the client can see of a browser's page: sizes, counts and times, and never contents.
+// What the client can see of a page: sizes, counts and times, and never contents.
 
 #include "client/fading.hpp"
 
@@ -17,6 +17,10 @@ struct PageSigns {
     kLinkRate,
     kUpwardPrice,
     kLateness,
+    kOverdue,
+    kScarcity,
+    kSmallness,
+    kStreams,
 
     kRoundTrip,
     kUnsent,
@@ -24,9 +28,9 @@ struct PageSigns {
     kAwaitedLasts,
     kSinceSpoke,
     kSinceAnswered,
-    kStreams,
     kHostsPages,
     kHostIsKnown,
+    kUsualHello,
     kConnecting,
     kGreeting,
     kOpenedNow,
@@ -46,7 +50,7 @@ struct PageSigns {
   // Amounts far below `unit` count as none. Those far above it all count alike, so that the
   // forecast is never asked about what it has not seen.
   void set(Sign sign, float amount, float unit) {
-    values[sign] = std::min(std::log1p(std::max(amount, 0.0F) / unit), 5.0F);
+    values[sign] = std::min(std::log(1 + std::max(amount, 0.0F) / unit), 5.0F);
   }
 
   std::array<float, kCount> values{};

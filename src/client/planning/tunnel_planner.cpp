@@ -16,7 +16,7 @@ constexpr Duration kLongestProbeInterval = 1s;
 constexpr Duration kOutageProbeInterval = 2s;
 // A relay that has been in doubt for this long is tried by every route.
 constexpr Duration kLongDoubt = 3s;
-// A tunnel that replaces another spends more at first.
+// A tunnel that replaces another spends more at first, and so does one whose flows are broken.
 constexpr float kRecoveryThrift = 0.14F;
 // The next listening flow starts when the last has this long to go.
 constexpr Duration kOverlap = 800ms;
@@ -531,7 +531,8 @@ Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
     demand.wire_per_useful = std::max(demand.wire_per_useful, setting.upward_price);
   }
   session.seat.price(demand);
-  if (now < session.times().hurries_until) {
+  // Flows that are being broken bring less than they promise, and cost less too.
+  if (now < session.times().hurries_until || last_may_break_) {
     demand.most_thrift = kRecoveryThrift;
   }
   return demand;

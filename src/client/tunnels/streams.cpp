@@ -331,8 +331,8 @@ Newcomers Streams::newcomers(const Session& session) const {
   for (const auto& [within, id] : session.streams) {
     const Stream& stream = streams_.at(id);
     counts.connecting += stream.ready ? 0 : 1;
-    counts.greeting += 
-        stream.ready && !stream.is_spare && !stream.hello.is_answered && stream.talking() ? 1 : 0;
+    counts.greeting +=
+        stream.ready && !stream.is_spare && !stream.was_answered && stream.talking() ? 1 : 0;
   }
   return counts;
 }
@@ -344,15 +344,14 @@ size_t Streams::writable(StreamId id) {
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
   Stream& stream = streams_.at(id);
-  if (stream.hello.is_answered && delivered_ < now - kReaction) {
+  if (stream.was_answered && delivered_ < now - kReaction) {
     stream.purpose = Purpose::kChat;
   }
-  stream.hello.bytes += stream.hello.is_answered ? 0 : bytes.size();
   stream.unanswered += bytes.size();
-  spares_.wrote(id, bytes, stream.hello.is_answered, now);
+  spares_.wrote(id, bytes, stream.was_answered, now);
   stream.tunnel().write(stream.id(), bytes);
-  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.hello,
-                                           stream.tunnel(), now);
+  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(),
+                                           !stream.was_answered, stream.tunnel(), now);
 }
 
 void Streams::finish(StreamId id) {
@@ -368,7 +367,7 @@ ByteView Streams::peek(StreamId id) const {
 
 void Streams::consume(StreamId id, size_t count) {
   Stream& stream = streams_.at(id);
-  stream.hello.is_answered = true;
+  stream.was_answered = true;
   stream.unanswered = 0;
   stream.tunnel().consume(stream.id(), count);
 }

@@ -111,7 +111,7 @@ class Streams {
     // It is ready, and its program has yet to hear so.
     bool is_spare = false;
     bool finished = false;
-    Hello hello;
+    bool was_answered = false;
     // Written since anything was last read.
     uint64_t unanswered = 0;
     std::optional<tunnel::Ending> failure;
@@ -137,8 +137,7 @@ class Streams {
     }
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
-      return !destination.is_association() &&
-             (!finished || !hello.is_answered || unanswered > kGoodbye);
+      return !destination.is_association() && (!finished || !was_answered || unanswered > kGoodbye);
     }
   };
 
