@@ -61,5 +61,47 @@ TEST_F(OneRequestAVisit, WhatARefusedFlowCarriedArrivesOnceAndTheDecoyCannotRead
   }
 }
 
+// Its offers take long to spell and no time, by turns.
+class UnsteadyWorld : public World {
+ public:
+  using World::World;
+
+  // Timers are a little late, as real ones are, so that several flows meet in one.
+  void run_with_late_timers(Duration span) {
+    const Instant end = now() + span;
+    const auto limit = [&] { return std::min(agenda.next(), end); };
+    while (run(end - now(), [&] { return client().next_timer() < limit(); })) {
+      agenda.move_to(std::min(std::max(client().next_timer(), now()) + 10us, limit()));
+      client().handle_timer(now());
+    }
+  }
+
+ private:
+  Duration time_since(Instant /*event*/) override {
+    return spent_ += ++calls_ % 32 < 16 ? 1ms : 0ms;
+  }
+
+  size_t calls_ = 0;
+  Duration spent_{};
+};
+
+TEST(Offers, ThatAreDueTogetherAllLeave) {
+  UnsteadyWorld world({site({.host = "pictures.example", .download = 20'000, .calls = 1})});
+  world.down = {.bits_per_second = 1e15, .queue = 1s};
+  world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened) {
+      tunnel->write(event.stream, Bytes(500'000));
+    }
+  };
+  for (int page = 0; page < 100; ++page) {
+    world.client().open({"blocked.example", 443}, world.now());
+    // The link delivers in bursts, so handshakes end together.
+    world.down.free_at = world.now() + 200ms;
+    world.run_with_late_timers(300ms);
+  }
+  EXPECT_GT(world.outcomes.size(), 200);
+  EXPECT_EQ(std::ranges::count(world.outcomes, Outcome::kFailed), 0);
+}
+
 }  // namespace
 }  // namespace refract::client

@@ -75,6 +75,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
       lane_(tunnel::Role::kClient, tag.secret),
       pace_(*card_.profile, context.host.machine()),
       head_start_(context.host.reaction_time()),
+      offer_lead_(decoy_->own_times.offer()),
       started_(now),
       last_progress_(now),
       awaiting_since_(now),
@@ -277,7 +278,7 @@ Instant Flow::next_timer() const {
 
 Duration Flow::step_lead() const {
   const bool is_offer = !proved_ && position().client == visitor_->player().visit().first_request();
-  return head_start_ + (is_offer ? decoy_->own_times.offer() : 0ns);
+  return head_start_ + (is_offer ? offer_lead_ : 0ns);
 }
 
 void Flow::handle_record(ByteView record, Instant now) {

@@ -179,6 +179,8 @@ class Flow {
   cover::Pace pace_;
   // A learned gap already holds the real program's waking up, so ours must not come on top.
   Duration head_start_;
+  // Fixed, since a timer that finds no step due ends the flow.
+  Duration offer_lead_;
   Instant started_;
   Instant last_progress_;
   // The same, but for writes that the server's next record does not wait for. Calls that go by the
