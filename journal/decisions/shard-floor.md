@@ -5,16 +5,18 @@ Subject: A relay's speed
 ## Problem
 
 The aim was 1.25 times the pages of 5b999a08 on a core, by a cut that gains a tenth alone and moves no packet in time. **It is missed: none of ten cuts gained a tenth.**
-Three things were also feared: that a page had become 5% dearer since that commit, that the Chromium persona costs 46 ms where libcurl costs 34, and that a flow's set-up dominates on surveyed sites. None of them held.
+Three things were also feared: that a page had become 5% dearer since that commit, that the Chromium persona costs 46 ms where libcurl costs 34, and that a flow's set-up dominates on surveyed sites. Only the first holds, and in part.
 
 Unless it says otherwise, a figure is of the plain relay, on a 32-core AMD EPYC VM without AVX-512 and with Linux 6.18. The load is that of `./run bench relay --only pages --taps 2 --seed 38001`.
 That machine's speed moved by a quarter between runs, in every part alike, whenever its host was busy. So most cuts took turns of 53 ms within one run, and `perf`'s samples of the shard's core were split by their time. That resolves about 2%.
 
-## Nothing has become dearer
+## What has become dearer
 
 - The 5% come from [a pair of commits](../runs/cost-of-fixes.md#pages-and-the-relay-after-050) that both lie before 5b999a08.
 - The 46 ms were taken at 15 pages a second, and the 34 at 26. A lighter shard pays more for each page with any persona. On tapes, Chromium's profiles cost 7.8 to 8.3 ms a page and libcurl's 7.8 to 8.4 (Xeon).
 - With the same rig, clients and recordings, a page at 26 offered cost 5b999a08's relay 32.5 ms and today's 31.2. The table below has both. The narrow receive window, the first suspect, does not show.
+- Tapes resolve more. Each version recorded two with its own clients, from the same profiles, and both replayed them side by side on each of four Xeon cores. Today's took 1.02 to 1.05 of the time, start-up included, which is at most about 2% of a shard.
+  A third of that is in the draw of a visit, a quarter in libraries, and an eighth in fetching a larger voice. Cover, flows and datagrams for a page were within 1.3%.
 - Past the limits the two differed in one pair, which was not repeated. Of 33 offered, the older carried 29.3 at 2.01 times the direct time, and today's 25.8 at 3.48. Today's ran in the machine's first lab, whose memory was new. On another machine the older carried 22.0 of 30, at 3.56.
 
 | ms a page, at 26 offered | 5b999a08 | Now | Floor, from [an earlier estimate](shard-io.md#where-the-time-goes) |
