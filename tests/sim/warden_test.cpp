@@ -193,23 +193,27 @@ TEST(Warden, LeavesNoMoreTrafficOnALinkThanThereIsWithoutIt) {
 }
 
 TEST(Warden, ADeadFlowDrawsAResetThroughTheLastLinkEvenIfItsTapIsSlow) {
+  static constexpr Duration kAnswerUnderWay = 700ms;
   const auto unanswered = [](bool is_slow, uint64_t seed) {
     Scenario scenario = Stage::with(Plant::kNone, 2);
     scenario.seed = seed;
     Stage stage(scenario);
     stage.world.network->reroute_all({{1}, {0}});
     EXPECT_TRUE(stage.has_handoff_within(10s));
+    stage.wait(2s);
     stage.strike(kTapPowerLoss);
     const Instant died = stage.world.now();
     if (is_slow) {
-      stage.strike(kSlowTap, 1h, 1);
+      // Directly, since no second fault strikes during an outage.
+      stage.world.taps[1]->slow_until = died + 1h;
     }
     stage.wait(12s);
     return std::ranges::count_if(stage.world.judge.connections(), [&](const Connection& each) {
-      return each.grant_used && each.last_asked > std::max(each.last_answered, died + 7s);
+      return each.grant_used && each.last_asked > std::max(each.last_answered, died + 7s) &&
+             each.last_asked < stage.world.now() - kAnswerUnderWay;
     });
   };
-  // Only a flow that is long enough still asks by then.
+  // Only a flow with bytes under way at the death asks again.
   const auto of_three_runs = [&](bool is_slow) {
     return unanswered(is_slow, 1) + unanswered(is_slow, 2) + unanswered(is_slow, 3);
   };
