@@ -166,8 +166,9 @@ void Flow::client_sent(const Packet& packet) {
   }
   // Bytes that got this far were not lost, so if they come again the server was slow to answer.
   const int64_t start = distance(client_base_, packet.seq);
-  client_sent_ = std::max<int64_t>(client_sent_, start + packet.length());
   const int64_t answered = heard ? distance(client_base_, heard->ack) : 0;
+  client_owed_since_ = answered >= client_sent_ ? packet.time : client_owed_since_;
+  client_sent_ = std::max<int64_t>(client_sent_, start + packet.length());
   if (packet.length() > 0 && start >= answered && !client_unacknowledged_.insert(start).second) {
     note("client_timeout", packet.time);
     note("heard_before_timeout", heard ? heard->time : 0);
@@ -299,9 +300,11 @@ void Flow::check_silence(Time now) {
   }
   if (silences_.empty() || silences_.back().since != heard->time) {
     silences_.push_back({heard->time, now, server_sent_ - handshake_.value_or(0),
-                         server_acknowledged_ >= server_sent_ &&
-                             distance(client_base_, heard->ack) >= client_sent_});
+                         server_acknowledged_ >= server_sent_});
   }
+  // What the client has just sent cannot have been answered yet.
+  silences_.back().settled &= distance(client_base_, heard->ack) >= client_sent_ ||
+                              now - client_owed_since_ < kLongestUnanswered;
   silences_.back().until = now;
 }
 

@@ -77,7 +77,7 @@ class Flow {
     Time until = 0;
     // The server's bytes since the handshake.
     int64_t offset = 0;
-    // Neither side had a byte unacknowledged when it had lasted that long.
+    // The server had no byte unacknowledged, and left none of the client's so for long.
     bool settled = false;
   };
 
@@ -113,6 +113,8 @@ class Flow {
   // What the client's first bytes after its hello acknowledged.
   std::optional<int64_t> handshake_;
   int64_t client_sent_ = 0;
+  // Since then the server has owed an acknowledgement, if it owes any.
+  Time client_owed_since_ = 0;
   std::vector<Silence> silences_;
   bool may_be_on_detour_ = true;
   ServerHeaders headers_;

@@ -31,7 +31,7 @@ class Silence(NamedTuple):
     since_ns: int
     until_ns: int
     offset: int  # the server's bytes since the handshake
-    settled: bool  # neither side had a byte unacknowledged
+    settled: bool  # neither side waited for an acknowledgement
 
 
 def scripts(lab: Lab, flows: Iterable[Logged]) -> dict[Logged, Script]:

@@ -399,6 +399,22 @@ TEST_F(WatcherTest, EachLongSilenceIsListedWithItsPlaceAndWhetherAByteWasOwed) {
             std::pair(nlohmann::json(8), nlohmann::json(false)));
 }
 
+class SilenceTest : public WatcherTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SilenceTest, IsSettledOnlyIfTheClientsByteIsAnsweredSoon) {
+  Packet byte = up(1, "");
+  byte.ack = kServerBase + 6;
+  carry_up(byte);
+  now_ += 24 * kSecond;
+  carry_up(up(1, "x"));
+  now_ += GetParam() * kSecond;
+  carry_down(down(6, ""));
+  events();
+  EXPECT_EQ(reports_[0]["silences"][0][3], GetParam() == 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, SilenceTest, testing::Values(2, 30));
+
 TEST_F(WatcherTest, TriesThatDrawNothingForLongAreListed) {
   for (const uint32_t offset : {1, 2, 3}) {
     now_ += 8 * kSecond;
