@@ -135,10 +135,7 @@ void Seats::adapt(double pressure, Duration elapsed, Instant now) {
   const bool is_severe = pressure > kSevere && overloaded_for_ >= kSevereOnset;
   peak_ = std::max(std::min(pressure, kTarget), peak_ * (1 - elapsed / (1.0 * kPeakMemory)));
   // An overload that lasts is no swing, nor is a long time without one.
-  spell_.most = std::max(spell_.most, taken);
-  const bool recovers = pressure < target && spell_.count < spell_.most * 0.6;
-  const bool may_swing =
-      overloaded_for_ < kSevereOnset && now - overloaded_ < 3 * kBurstMemory && !recovers;
+  const bool may_swing = overloaded_for_ < kSevereOnset && now - overloaded_ < 3 * kBurstMemory;
   const double gain = kGain * (may_swing ? std::max(kLeastGain, 1 - peak_ / kNearlyFull) : 1);
   const double change = (is_severe ? -kSevereFall : gain * (target - pressure)) * seconds;
   if (change < 0) {

@@ -112,8 +112,6 @@ class Seats {
     // How many large seats there are, and for how long that has been the least.
     double count = 1;
     Duration exhausted_for{};
-    // The most that were taken at once.
-    double most = 0;
   };
 
   [[nodiscard]] Mode next_mode(Instant now) const;
