@@ -18,7 +18,7 @@ from bench.relay_cores import pin
 from lab import faults, fleet, lifecycle, profiles, station, throttle
 from lab.plan import Options
 from lab.routes import Conditions
-from lab.runtime import CORES, Lab, in_parallel, lab_name
+from lab.runtime import CORES, PROGRAMS, Lab, in_parallel, lab_name
 
 GAUGES = ("flows", "tunnels", "large_seats", "tunnels_in_line", "pressure", "load")
 
@@ -35,6 +35,12 @@ class Bed:
     def place_relays(self) -> None:
         for relay, core in zip(self.lab.plan.relays, self.relay_cores):
             pin(self.lab.pid(relay, station.JOB) or 0, [core])
+
+    def limit_relays(self, setting: str, limit: int) -> None:
+        for relay in self.lab.plan.relays:
+            self.lab.output("operator", [PROGRAMS / "refractctl", "--fleet",
+                                         fleet.fleet_file(self.lab), "set", relay.name, setting,
+                                         limit])
 
     def restart_relays(self) -> None:
         for relay in self.lab.plan.relays:

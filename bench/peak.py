@@ -18,9 +18,9 @@ from bench.busy_station import Bed, Relays, add_options, plain_percent, running
 from bench.crowds import Load
 from bench.report import Figure, parser, report
 from bench.users import quantile
-from lab import faults, fleet
+from lab import faults
 from lab.plan import Host
-from lab.runtime import CORES, PROGRAMS
+from lab.runtime import CORES
 
 # Seconds from the fault. The first few of a round only fill the relays.
 BEGINS, CALM, AROUND, RECOVERED = -24, (-18, -8), (-4, 10), 10
@@ -154,9 +154,7 @@ def _limit_flows(bed: Bed) -> None:
     played.run_until(0)
     limit = round(mean(mean(each) for each in played.relays.flows) / bed.args.full)
     print(f"max_flows {limit}", file=sys.stderr)
-    for relay in bed.lab.plan.relays:
-        bed.lab.output("operator", [PROGRAMS / "refractctl", "--fleet", fleet.fleet_file(bed.lab),
-                                    "set", relay.name, "max_flows", limit])
+    bed.limit_relays("max_flows", limit)
 
 
 def _figures(fault: str, rounds: list[Round], seconds: float) -> list[Figure]:

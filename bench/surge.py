@@ -106,10 +106,13 @@ def main() -> int:
     arguments.add_argument("--reading", type=float, default=4, help="mean seconds between pages")
     arguments.add_argument("--seconds", type=float, default=120,
                            help="of each load, of which the second half counts")
+    arguments.add_argument("--max-tunnels", type=int, help="of each relay, which refuses the rest")
     add_options(arguments, relays=1)
     args = arguments.parse_args()
     surges = {}
     with running(args, round(args.users * max(args.loads))) as bed:
+        if args.max_tunnels:
+            bed.limit_relays("max_tunnels", args.max_tunnels)
         for load in args.loads:
             surges[load] = _play(bed, round(load * args.users))
             bed.restart_relays()
