@@ -45,14 +45,33 @@ TEST_F(ClientTest, AfterALossOfPowerNewStreamsWorkAndOldOnesFailSoonAfterTheRest
   }
 }
 
-TEST_F(ClientTest, ASilentRelayIsProbedByLightVisitsOnceAnotherServes) {
+struct HeavyDecoys : ClientTest {
+  HeavyDecoys()
+      : ClientTest({},
+                   {site({.host = "files.example", .download = 1'500'000}),
+                    site({.host = "news.example", .download = 700'000}),
+                    site({.host = "app.example", .upload = 2000, .download = 3000, .calls = 4})}) {}
+};
+
+TEST_F(HeavyDecoys, ASilentRelayIsProbedByLightVisitsOnceAnotherServes) {
   ASSERT_TRUE(echoes(open(), "before"));
+  const auto echo = std::exchange(world_.destination, [](const auto& tunnel, const auto& event) {
+    while (const size_t size = tunnel->writable(event.stream)) {
+      tunnel->write(event.stream, Bytes(size));
+    }
+  });
+  const StreamId download = open();
+  ASSERT_TRUE(world_.run(1min, [&] { return programs_[download].heard.size() > 10'000'000; }));
+  client_.close(download, Ending::kReset, world_.now());
+  world_.run(20s);
+  world_.destination = echo;
   world_.cut_relays_power(1min);
   ASSERT_TRUE(echoes(open(), "elsewhere"));
   world_.run(10s);
-  const uint64_t before = client_.spent();
+  const auto heavy_flows = [&] { return world_.sites[0].flows + world_.sites[1].flows; };
+  const auto before = heavy_flows();
   world_.run(30s);
-  EXPECT_LT(client_.spent() - before, 2'000'000);
+  EXPECT_LE(heavy_flows() - before, 4);
 }
 
 TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayIsKilled) {
