@@ -43,3 +43,32 @@ Most of row 3's gain is the longer call. Its changes were not timed alone; toget
 
 `./run bench calls --browsers voice --clients 4 --seconds 20` has a Chromium in whole-device mode call one at the origin, and matches each SRTP packet in captures at both ends.
 In one run 99.4% of the packets each way were under 150 ms later than the direct median, and 98.1% for the worst user. The median was 14 ms later, and 0.2 to 0.3% were lost, as on the direct path.
+
+## Just in time
+
+On the ten surveyed sites a call took 22 flows a second and 1,250 MB an hour, for room of six times its bytes. That was taken for the price of short visits, and long connections were to be the cure. **It was a wrong rule.**
+Past the last room of the flows under way, any forecast shows waiting, and any new visit shortens that. So one was started at every turn, 40 ms apart.
+
+| In the model, 60 s: MB an hour; on time upward | Ten sites | Five decoys |
+|---|---|---|
+| Before | 1,222; 99.1% | 1,655; 99.9% |
+| A thrift of 0.3, for 0.015 | 1,022; 99.2% | 531; 92.1% |
+| Only waits of over 100 ms count | 1,187; 99.2% | 881; 99.8% |
+| Starts 100 ms apart | 535; 98.9% | 1,596; 99.9% |
+| Start one only if a datagram would have waited 100 ms by the time that it brings room | 340; 98.7% | 852; 99.4% |
+| The same with 80 ms | 404; 98.9% | 913; 99.8% |
+| **With 60 ms**, in a run where 80 ms gave 409; 99.2% | 481; 99.3% | Not run |
+
+Most of the rest is a call's first half second. Taking 12 datagrams in 400 ms for a call gained 0.5 points in the model, and nothing that could be seen upward in the lab.
+
+| In the lab, three users or two, both ways | MB an hour | On time |
+|---|---|---|
+| 80 ms, lasting sites | 412 to 424 | 98.6% |
+| The same, beside two Chromiums on the three cores | 426 | 98.4% |
+| 80 ms, ten sites, beside a model | 397 to 405 | 97.9 to 98.6% |
+| 60 ms, lasting sites | 487 to 503 | 99.2% |
+| The same, beside a survey | 505 to 513 | 98.6 to 98.8% |
+| 60 ms, ten sites | 494 to 503 | 99.4 to 99.5% |
+
+In the runs beside other work, where it was looked at, all users lost the same second. The target was 400 MB with 99%. Being on time was put first, so 60 ms was chosen.
+No long connection of the bed helps: by `dashboard` alone a call costs 1,440 MB an hour with 73% on time upward, and by `radio` 2,480 with 27%.

@@ -91,7 +91,7 @@ In the lab, c083da61 and 6d98ef5d added a part to the promise check: 25 kills of
 | Two plain visits to `radio` with no answer | The client closed 0.2 s after its request, probably as the recording had. Not traced |
 | 281 packets to the origin or the resolver | The ordinary readers' Chromium, and no leak: [bug 3700](../bugs/fixed/3700-the-visitors-lookups-passed-for-a-leak.md) |
 
-The part was removed, since its judge cannot tell a scripted pause from a death. It needs the script, or a limit taken from each site's recordings. The classifier has not scored sockets: a browser makes one in minutes, and a score needs thousands.
+[A later judge](lasting-checks.md) has the script. The part was removed at first, since its judge cannot tell a scripted pause from a death. It needs the script, or a limit taken from each site's recordings. The classifier has not scored sockets: a browser makes one in minutes, and a score needs thousands.
 
 ## Two things that long connections broke
 

@@ -59,3 +59,31 @@ The third row is the price of not knowing which way the queue is. Charging a vis
 In the lab an upload of 1 MB took 54 and 63 s with the price, and 68 and 84 s without.
 
 Pages there still take 2.5 times the direct time. Acknowledgements are now half of what goes up, and those follow from the cover downward.
+
+## Winning the rate back
+
+In the model the budget held a download of 150 MB to 20 Mbit/s, and yet one of 450 MB took only 334 to 382 of the 512 ports. Three rules were wrong.
+
+- **A fifth at once.** The pace of 400 ms was there only since listeners filled longer gaps. Now no listener starts while a download waits for a port and the relay has been heard within 2 s. So 70% go at once, and the rest one in 1.2 s.
+- **A port's price kept flows from starting,** also those to the largest site. Now the site that brings most for a port is asked first, at the usual price, and only others pay for the port.
+  Its size comes from all its draws: a site whose twelve cards were small by chance was never played, and so kept them.
+- **The forecast ended a download within a second,** so the later room of a large visit was worth nothing. Past 20 MB it now expects up to three seconds more.
+
+| Mbit/s in the model, on a link of 50; median of 2 or 3 users | Five: 150 or 200 MB; 450 | Ten: 30 MB; 150 or 200; 450 | With the lasting sites: 200 MB; flows/s |
+|---|---|---|---|
+| Before | 19; 20 | 36; 21; 18 | |
+| The first rule alone | 38 | 36; not run; 23 | 36; 7.6 |
+| With the second | 36; 29 | 37; 39; 26 | 28; 4.1 |
+| The first and the third | 41 | 31; not run; 23 | 35; 3.9 |
+| **All three** | 40 | not run; 39; 25 | 32; 2.9 |
+
+The most ports in any two minutes were 452. In the lab, with the lasting sites, 150 MB came at 34 and 35 Mbit/s, for 204 and 212 MB and about 5 flows a second.
+The third rule costs 2 to 3% more wire, and 27% more for 60 MB over ssh on the ten.
+
+**What failed.** Sending every wanted flow to the largest site cost 1.6 wire bytes over ssh. Then one user's download ran at 13 Mbit/s for 3.3 wire bytes: `pictures` has no room upward, so no credit went up, and its room stayed empty.
+Reusing a source port would take no new port at most NATs. It was not built, since no browser does that, and a censor sees it.
+
+**All flows are counted now.** Before, a download after a few pages took 610 ports in a test. The price is that it is slow after them: straight after a call, 150 MB came at 15 Mbit/s in the lab. Pages are still not held back, so bug 3640 stays open.
+
+**git over ssh** had seemed to fall from 16.7 to 11.5 Mbit/s. Its 20 MB take about 50 flows, which never met the bound. Run in turn on three cores, once each, b8fecf73 gave 15.0 and these rules 17.8, with 1.31 and 1.41 wire bytes; scp had 12.8 and 12.2.
+So that fall was probably the spread between runs. Both still get under half of the direct rate.

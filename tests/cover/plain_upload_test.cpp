@@ -3,6 +3,7 @@
 #include "cover/draw.hpp"
 #include "cover/staged_capture.hpp"
 #include "cover/visitor.hpp"
+#include "known_bug.hpp"
 
 namespace refract::cover {
 namespace {
@@ -45,6 +46,12 @@ TEST(PlainUpload, AFormEndsAsOneHoweverItsRecordsAreCut) {
                 EndsWith("\r\n----B7\r\nContent-Disposition: form-data; name=\"a\"\r\n\r\n"
                          "\r\n----B7--\r\n"));
   }
+}
+
+TEST(PlainUpload, AFormHoldsAFile) {
+  const bool has_file =
+      plain_body("multipart/form-data; boundary=B", 1000).find("filename=") != std::string::npos;
+  KNOWN_BUG(3861, { EXPECT_TRUE(has_file); });
 }
 
 TEST(PlainUpload, AnyOtherBodyIsAllTheTunnels) {
