@@ -1,5 +1,6 @@
 """Each part is one lab under one kind of trouble."""
 
+import json
 import time
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -102,6 +103,7 @@ def _routed(lab: Lab, seconds: float) -> Verdict:
     faults = schedule.among_routers(lab.plan, lab.plan.seed, seconds)
     with bystanders.sending(lab) as missing:
         verdict = _under(faults, lab, _LAST_SECONDS)
+    (trial.evidence(lab) / "missing.json").write_text(json.dumps(missing))
     restarts = [range(each.start_ns, each.end_ns + _ROUTER_RESTART_NS) for each in faults
                 if each.kind == "router"]
     deaths = [range(each.start_ns, each.start_ns + _DEATH_NS) for each in faults

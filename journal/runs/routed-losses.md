@@ -21,6 +21,9 @@ All of them fell within 0.33 s of a tap's death. No drain, return or take-back l
 - **Chance.** In seed 2 no tap died beside a drained link, and the warden acts only 1 s after a death. So its 5% is the phase of BFD. Two runs of that seed with no warden differ by 10%.
 - **The lab.** A loss of power cost 2 datagrams, or 81 to 239. Linux reports a veth's lost carrier at once only if its two ends have different indexes, and otherwise once a second for the whole machine. The routers plug their cables in parallel, so the indexes met by chance. They no longer can.
 
+A fresh seed, 7315, then went through the whole benchmark: 1,573 against 1,353, with no violation. Three taps died beside a drained link, and in a repeat each lost about 250 where a lone death lost 170.
+Nine datagrams of that run were lost over 1 s after a fault began. Their times were not kept, as they now are. In the repeat none was, though one `hang` took 0.5 s to bite.
+
 A first guess was that a take-back leaves a gap. None did.
 
 ## Attempts
