@@ -63,8 +63,9 @@ def _without_own_pauses(flow: Row, script: Script, is_relays: bool) -> Row:
     last = silences[-1]
     if not script.server_closes_first and first(flow, "client_gave_up") <= last.until_ns:
         del events["client_gave_up"]
-    timed_out = script.server_closes_first and first(flow, "server_alert", "server_fin") == (
-        last.until_ns)
+    # Under HTTP/2 a GOAWAY ends the silence, just before the close.
+    closed_after = first(flow, "server_alert", "server_fin") - last.until_ns
+    timed_out = script.server_closes_first and 0 <= closed_after < SECOND
     return {**flow, "events": events, "timed_out": timed_out}
 
 

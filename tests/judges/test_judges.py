@@ -493,6 +493,9 @@ PAUSE = [12 * S, 87 * S, 9000, True]
      [DIED]),
     ("owned", {"stalled": [12 * S]}, [PAUSE], Script([(9000, 75 * S)], True), [DIED]),
     ("refused", IDLED, [PAUSE], Script([(20_000, 75 * S)], True), []),
+    ("refused", IDLED, [[12 * S, 87 * S - 1000, 9000, True]], Script([(9000, 75 * S)], True), []),
+    ("refused", IDLED, [[12 * S, 80 * S, 9000, True]], Script([(9000, 75 * S)], True),
+     ["broken_fallback"]),
     ("refused", IDLED, [PAUSE], Script([(20_000, 75 * S)], False), ["broken_fallback"]),
     ("refused", IDLED, [PAUSE], Script([(20_000, 30 * S)], True), ["broken_fallback"]),
 ])
