@@ -44,13 +44,13 @@ The hook was read against BIRD 2.0.12's manual and sources. That showed that eac
 `model/warden.pml` adds the warden and the router to the handoff's model. The warden may close the link at any time and any number of times, whether or not its tap is lost. The router obeys as late as it likes, the warden restarts, and the carrier takes the link back at any time.
 `model/warden_rules.pml` has 15 safeguards, and leaving out any one fails the search. One of them is the clause for a link that was taken back, which shows that the model does reach the leak that it excuses.
 
-The tests search it with no loss of memory. Of these longer searches, only the first was repeated after it gained the relays' word for a witness:
+The tests search it with no loss of memory. Of these longer searches, only one loss and two losses, whole, were repeated after it gained the relays' word for a witness:
 
 | Search | States | Result |
 |---|---|---|
 | One loss | 111 million | No error |
 | Two losses, with `-DBRIEF`: no flow ends or has a successor | 59 million | No error |
-| Two losses, whole | 265 million | No error, in 33 minutes and 12 GB |
+| Two losses, whole | 388 million | No error, in about an hour of one core and 14 GB |
 | The gate's own link; no loss | 5.3 million | No error |
 | Two links, with `-DLINKS=6 -DBRIEF`; no loss | Stopped at 117 million | **Not searched to the end.** No error so far |
 
