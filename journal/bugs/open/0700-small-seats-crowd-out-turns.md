@@ -16,3 +16,6 @@
 In both a new chat's line missed its 5 s. [Refusing early](../fixed/1520-a-deadline-that-moved.md) lost too.
 
 **Where flows are what is short,** the line's own flows [no longer count](../../decisions/room-elsewhere.md#a-crash-at-peak) against the turns. Time and the backplane are as before.
+
+**Mended in part.** The first lead is [built](../../decisions/waiting-pages.md): a page's streams wait in the client. A real shard now keeps its peak at three times its users, and half of it at eight to ten times, where it kept a tenth.
+A little further on it still collapses, since listening, chats and new users' first streams then fill it.

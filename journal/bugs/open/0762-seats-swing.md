@@ -19,3 +19,5 @@ In the [simulator's stations](../../../docs/overload.md#in-the-simulator) pressu
 | They also stop at a pressure of 0.75, and a long line adds less | 32, 8 | 58, 51 | 101, 30 | 195, 177 | 382, 345 |
 
 The first passes the test, but only because its minute ends between two swings. The second is steadier, but seats then come back late after a long overload, and a noisy host rations for good. Neither was kept.
+
+[A faster return](../../decisions/waiting-pages.md#the-targets-on-fresh-seeds) of seats after an overload did not end the swings either.

@@ -8,4 +8,4 @@
 
 **Eased.** The socket's buffer now [starts narrow](../../decisions/read-ahead.md#the-second-design-start-narrow-and-never-pause), so it holds 0.16 MB, and a near server's own buffer at most 1.1 MB in place of 4. The first 2 MB are still read ahead. A seek was not timed again on the real programs.
 
-**Test.** `Download.ASeekEarlyInAVideo*` now passes, with a model of the narrow buffer. A change of decoy has none.
+**Test.** `Download.ASeekEarlyInAVideo*` takes 6.1 s, with a model of the narrow buffer. That it takes under 5 s is its expected failure. A change of decoy has none.
