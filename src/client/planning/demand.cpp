@@ -23,6 +23,7 @@ constexpr float kUsualRoundTrip = 0.08F;
 constexpr float kWholePage = 1e6;
 // The bytes in sight, at this rate, say how soon a page could be over.
 constexpr float kPageRate = 1.8e6;
+constexpr Duration kShortPath = 90ms;
 constexpr float kMostPageWire = 8;
 // Wire bytes for each one upward, by sites of light visits. Beyond that no decoy has much room.
 constexpr float kDearUpward = 40;
@@ -290,7 +291,9 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   signs.set(kAwaited, demand.down, 30e3);
   signs.set(kLinkRate, std::min(demand.link_down, 12e6F), 400e3);
   signs.set(kUpwardPrice, std::min(setting.upward_price, kDearUpward), 4);
-  const float soonest_end = age + demand.down / kPageRate;
+  // On a long path every page takes longer, so it counts as slow only later.
+  const float distance = std::clamp(ratio(setting.round_trip, kShortPath), 1.0F, 1.4F);
+  const float soonest_end = (age + demand.down / kPageRate) / distance;
   signs.set(kLateness, std::min(soonest_end - 2, 2.0F), 0.5F);
   // A slow page can wait for the later scenes of visits that are paid for, until those are over.
   const float scenes_left = std::clamp(7 - age, 0.5F, 2.0F) / 2;
