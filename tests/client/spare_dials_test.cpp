@@ -31,7 +31,7 @@ TEST_F(SpareDialsTest, WaitForTheFirstOnesHandshake) {
   EXPECT_EQ(ready(), 1);
   EXPECT_EQ(client_.writable(ids_[1]), 0);
   client_.write(ids_[0], as_bytes("finished"), world_.now());
-  world_.run(50ms);
+  world_.run(80ms);
   EXPECT_EQ(ready(), 3);
   EXPECT_TRUE(echoes(ids_[2], "its own bytes"));
 }

@@ -8,7 +8,7 @@ namespace {
 // For the program to write its hello, for all of its handshake, and to hang up after that.
 constexpr Duration kTimeToBegin = 100ms;
 constexpr Duration kTimeToShakeHands = 3s;
-constexpr Duration kTimeToHangUp = 10ms;
+constexpr Duration kTimeToHangUp = 30ms;
 
 }  // namespace
 
