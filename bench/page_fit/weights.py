@@ -15,7 +15,7 @@ SOURCE = ROOT / "src" / "client" / "planning" / "page_weights.cpp"
 # As in src/client/planning/page_forecast.hpp. So many of the signs move the dials.
 DIALS, DIAL_SIGNS = 22, 11
 _SHAPES = (HIDDEN, SIGNS + 1), (5 * SPANS, HIDDEN + 1), (DIALS, DIAL_SIGNS + 1)
-_TEXT = """// Written by `./run bench fit_pages`. Do not edit it.
+_TEXT = """// `./run bench fit_pages` reads and rewrites this file. Do not edit it.
 
 #include "client/planning/page_forecast.hpp"
 

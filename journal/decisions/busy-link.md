@@ -73,3 +73,25 @@ Two designs were tried in the pages model, with 24 uploads of 10 MB. The last co
 
 Neither is kept. A visit spends its first round trips on its handshake and slow start, so only another that overlaps it can fill the link, and that one then meets its queue.
 A share of 1 wins back over half of the rate for a third of the tell, but the classifier has not scored it.
+
+### Three more designs
+
+These are in [a patch](../prototypes/upload-overlap.patch), with 24 uploads a cell. Here a flight counts if it met over 5 ms of another flow's bytes, so the shares do not compare with those above.
+
+| 10 MB. Mbit/s; share of the first three flights that met a queue | Uplink of 10 Mbit/s | Of 50 |
+|---|---|---|
+| The rule as it is | 4.3; 24% | 6.9; 1% |
+| No rule | 6.4; 56% | 11.8; 15% |
+| An oracle gives the link's true rate | 4.6; 25% | 11.0; 9% |
+| Start two visits together; three | 5.7; 43%. 5.8; 40% | |
+| Start one when the link is forecast to be empty for its first flights | 4.8; 27% | |
+
+| 20 MB, with SYNs in the queue | Uplink of 10 Mbit/s | Of 50 |
+|---|---|---|
+| The rule as it is | 4.4; 20% | 7.0; 2% |
+| The share grows while SYNs meet no queue | 4.9; 30% | 10.1; 9% |
+| The same, after twelve such SYNs | 4.5; 21% | 7.8; 3% |
+
+**There are two causes.** On an ordinary uplink, rate and tell are one thing: a visit pauses between its uploads, so only overlapping visits fill the link, and every design lies near one line.
+On a fast uplink the rule is too strict, because the meter sees only what the rule lets through. But a SYN is the flight that meets the least queue, so feedback from it either raises the tell on ordinary links or is too slow to gain much.
+None is kept, since none could be scored by the classifier.

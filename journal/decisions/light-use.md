@@ -8,7 +8,7 @@ Subject: The client and the tunnel
 
 - **Room was kept ready.** A light visit started every 700 ms so that a line would find room: ten visits for each line.
 - **The relay was heard every 2 s**, however long the connection had been silent.
-- **A minute after its start Chromium looks for updates.** That stream, to an unknown host, is taken for a page, and drew about 45 visits before it had written a byte. Two minutes of measuring, scaled to an hour, made most of the 143. This is not mended.
+- **A minute after its start Chromium looks for updates.** That stream, to an unknown host, is taken for a page, and drew about 45 visits before it had written a byte. Two minutes of measuring, scaled to an hour, made most of the 143. [One forecast](one-forecast.md) has since made it cheap on these sites.
 - **The stand-in's flows are too cheap.** A real visit to `gallery` takes 8.2 KB and the model's 6.3, for want of a certificate chain and of bare packets. `decoy cost` now adds that. It says 6.2 MB an hour for idling, where 5.6 were measured, and 19.6 for a chat, against 17 and 18 once the browser has settled.
 
 ## Options

@@ -57,7 +57,9 @@ So at equal wire the forecast alone gains 8% on the five decoys, and about a fif
 Acknowledgements take under 3%. Going from 50 flows to 46 cost 6% of the wait and 5% more wire. With the [lasting sites](lasting-bed.md) added, two of which take uploads, a page took 2.06 s and 37 flows, but 6.1 MB, or 3.1 for each useful byte.
 Their light sockets bring only a few kilobytes upward in a minute, so they are no standing room for pages, and none is ordered for that.
 
-## Other programs keep the guesses
+## Other programs kept the guesses
+
+[One forecast](one-forecast.md) has since replaced this.
 
 One network for all programs was built, with a set of dials for each kind (a3708f11). On `lab-web` it lost: at equal wire its wait was 3% shorter, but its median 5% longer, which is what the main number is bound by.
 The guesses had been fitted to that median with three million loads, at the cost of large pages.

@@ -1,8 +1,8 @@
 #pragma once
 
 // The coming demand of a page, and what waiting for it is worth, from its signs. Both
-// were learned from page loads in virtual time by `./run bench fit_pages`: see
-// journal/decisions/page-forecast.md.
+// were learned from page loads in virtual time by an evolution strategy: see `./run bench
+// fit_pages` and journal/decisions/one-forecast.md.
 
 #include <functional>
 

@@ -1,4 +1,4 @@
-// Written by `./run bench fit_pages`. Do not edit it.
+// `./run bench fit_pages` reads and rewrites this file. Do not edit it.
 
 #include "client/planning/page_forecast.hpp"
 
