@@ -17,9 +17,10 @@ from lab import censor, device, fleet, session, station
 from lab.plan import Host
 from lab.runtime import CORES, PRODUCT, Lab, in_parallel
 
-# With the scheme by which programs find each. The first two need the clients that have IPv4.
-_WAYS = {"direct": "", "shadowsocks": "socks5h", "SOCKS": "socks5h", "HTTP": "http",
-         "library": "socks5h", "whole device": ""}
+# With the scheme by which programs find each. The fourth client has no IPv4, without which apt
+# cannot reach a proxy at 127.0.0.1.
+_WAYS = {"direct": "", "shadowsocks": "socks5h", "SOCKS": "socks5h", "whole device": "",
+         "HTTP": "http", "library": "socks5h"}
 _LIBRARY = PRODUCT / "build/lib/librefract.so"
 # Most visits of one job are over before the next.
 _PAUSE_SECONDS = 6

@@ -95,3 +95,40 @@ The command was `./run bench relay --only pages --taps 2 --seed 771204`, with `-
 | | After | 14.3; 14.4; 14.2 | 1.65; 1.74; 1.67 | 1.88; 1.90; 1.86 | 49; 48; 46 |
 
 Neither got worse, and no gain is shown. The old programs' two slow runs were disturbed, one by stolen time and one by frames that the rig dropped. A fixed rate does not find the peak, and the classifier's own bed was not paired.
+
+## One forecast
+
+`./run bench pages --only browsers --held-out --links good --users 2 --seed 8801`, one way at a time, with [one forecast](../decisions/one-forecast.md) and [spare dials held](../decisions/spare-dials.md). Each row has 48 loads, and none failed.
+All ran on three cores, beside other work, which slowed the direct loads too: earlier runs had 1.03 s. The old programs were not run on this seed.
+
+| Browser | Way | Median, s | Against direct | Geometric mean, s | Slowest, s | MB | Flows | The model over the lab: median; MB; flows |
+|---|---|---|---|---|---|---|---|---|
+| Chromium | Direct | 1.19 | | 1.13 | 4.2 | | | |
+| | Five | 1.99 | 1.7 | 1.98 | 8.1 | 4.78 | 12.9 | 0.99; 0.98; 1.03 |
+| | Surveyed | 2.60 | 2.2 | 2.43 | 6.6 | 4.73 | 41.6 | 1.02; 0.93; 1.01 |
+| Firefox | Direct | 1.26 | | 1.12 | 6.1 | | | |
+| | Five | 2.00 | 1.6 | 1.95 | 8.6 | 4.95 | 14.2 | 1.07; 0.93; 0.92 |
+| | Surveyed | 2.65 | 2.1 | 2.64 | 6.6 | 4.85 | 46.5 | 0.98; 0.91; **0.89** |
+| | The same, with 30 ms to hang up and no second dials | 2.80 | 2.2 | 2.65 | 6.1 | 4.73 | 44.5 | |
+
+The model replayed the direct loads' traces. Two users made each row, and on surveyed sites they differed widely: 34 and 49 flows a page with Chromium.
+**The aim of 40 flows is missed in the lab,** and Firefox shows no gain in time there. About 19 flows a page buy room upward, and 11 go to the lightest site, which also listens while the user reads.
+
+## Ways in
+
+One run of `./run bench ways_in --seed 8802`, on the five decoys and the good link, with three users at a time on three cores. Each cell is one try, in seconds. No video stalled.
+
+| | Direct | Shadowsocks | SOCKS | HTTP | Library | Whole device |
+|---|---|---|---|---|---|---|
+| Download of 100 KB; 20 MB | 0.5; 4.0 | 0.5; 4.0 | 1.0; 5.7 | 1.0; 5.5 | 1.0; 5.5 | 1.1; 5.7 |
+| Upload of 100 KB; 2 MB | 0.5; 2.1 | 0.5; 2.1 | 1.3; 4.5 | 1.3; 4.6 | 1.1; 3.9 | 1.1; 3.9 |
+| A video's start | 0.8 | 0.8 | 2.5 | 2.4 | 2.6 | 2.4 |
+| ssh login; scp of 20 MB | 1.4; 5.8 | 1.1; 5.5 | 2.2; 13.9 | 1.9; 12.5 | 2.4; 12.0 | 1.9; 12.4 |
+| git clone of 100 KB; 20 MB | 1.8; 5.6 | 1.5; 5.1 | 3.1; 9.3 | 2.1; 8.4 | 3.7; 9.2 | 2.4; 9.8 |
+| apt update; 30 packages | 1.6; 1.5 | 1.5; 1.4 | 2.6; 5.0 | Failed | 2.6; 3.4 | 3.0; 4.1 |
+| Tor's start; 100 KB; 5 MB | 3.4; 0.6; 1.9 | 3.3; 0.6; 2.1 | 4.8; 1.5; **12.4** | 4.1; 1.3; **13.2** | 5.2; 1.9; **10.0** | 3.6; 0.9; **11.1** |
+
+The way in makes no difference. **The worst gap is a download through Tor, at five to seven times the direct time, and it is not mended.** The likely cause is that Tor keeps only a small window in sight,
+so that its first 2.4 MB count as a slow page. That was not traced, and the old guesses were not timed.
+
+The HTTP user's host had only IPv6, and there apt refuses to resolve `127.0.0.1`. On a host with IPv4, `apt update` took 4 s by HTTP. The benchmark now gives that host to the whole device, and has not been run since.
