@@ -24,6 +24,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The relay's own time](decisions/relay-core.md)
 - [The relay's corner cases](decisions/relay-corner-cases.md)
 - [What a relay core costs](decisions/relay-cost.md)
+- [How near a shard is to its floor, and what surveyed sites cost it](decisions/shard-floor.md)
 - [A busy shard's time in the kernel](decisions/shard-io.md)
 
 ### Cover
@@ -35,6 +36,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Cover: what a flow plays](decisions/cover.md)
 - [Keeping the decoy's socket alive](decisions/live-decoy.md)
 - [WebSockets, and finding a site's long connections](decisions/long-connections.md)
+- [A WebSocket is listed only after a trial](decisions/plain-sockets.md)
 - [Pools, batches and shares](decisions/shares.md)
 - [Visits from a model of the site](decisions/site-model.md)
 - [Steering visits by the user's need](decisions/steering.md)
@@ -53,6 +55,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Seats: sharing a station that is too small](decisions/seats.md)
 - [Slow is not dead](decisions/slow-relays.md)
 - [Finishing a dead relay's flows](decisions/succession.md)
+- [Pages that wait cheaply, and relays whose time is withheld](decisions/waiting-pages.md)
 
 ### Looking like the decoy
 
@@ -104,6 +107,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [What a page costs the taps](decisions/tap-cost.md)
 - [Where the tap's added delay came from](decisions/tap-delay.md)
 - [Leaving out a silent tap by leases](decisions/tap-leases.md)
+- [A tap with several queues](decisions/tap-queues.md)
 - [The tap's tables, and one function for XDP and the simulator](decisions/tap-tables.md)
 - [A warden for a lost tap](decisions/warden.md)
 - [Forwarding in XDP or in user space](decisions/xdp-or-af-xdp.md)
@@ -113,6 +117,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A bed of real browsers](decisions/browser-bed.md)
 - [Carrying the lab's frames](decisions/lab-links.md)
 - [The parameters of the lab's web](decisions/lab-web-parameters.md)
+- [Long connections: the promise check, the classifier and browsers](decisions/lasting-checks.md)
 - [Could the decoy have sent this?](decisions/possible-packets.md)
 - [The promise check learns to judge service](decisions/promise-check-of-service.md)
 - [Telling the decoy's packets from the relay's](decisions/promise-checker.md)
@@ -161,6 +166,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A network with only NAT64](decisions/nat64.md)
 - [Needs as values, and one place that starts flows](decisions/needs.md)
 - [One exit address for a sitting](decisions/one-exit-address.md)
+- [One forecast for all programs](decisions/one-forecast.md)
 - [Downloads keep within a NAT's ports, and cover spares a throttled uplink](decisions/own-line.md)
 - [A learned forecast for browsers' pages](decisions/page-forecast.md)
 - [The frontier for pages on the five decoys](decisions/page-frontier.md)
@@ -170,6 +176,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [How far a relay reads ahead](decisions/read-ahead.md)
 - [Real networks, programs and hosts](decisions/real-networks.md)
 - [The scheduler: wait against cover](decisions/scheduler.md)
+- [A browser's spare connections wait for the first](decisions/spare-dials.md)
 - [The tunnel's thresholds and corner cases](decisions/tunnel-corner-cases.md)
 - [Each end of a tunnel says what it knows](decisions/tunnel-says-what-it-knows.md)
 - [Reliability without timers](decisions/tunnel.md)
@@ -221,6 +228,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A newcomer's trial of the guides](runs/newcomer-trial.md)
 - [The last promise check of version 0.4.0](runs/promise-check-of-040.md)
 - [A record of clients under faults, after errors were made final](runs/record-after-final-errors.md)
+- [A record of clients under faults, after the work on bottlenecks](runs/record-after-the-bottlenecks.md)
 - [A record of clients under faults, after the warden, the library and invitations](runs/record-after-the-warden.md)
 - [A trial and a review](runs/review.md)
 - [A second check of changed tests](runs/second-check-of-changed-tests.md)
