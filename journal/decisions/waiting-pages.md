@@ -67,6 +67,13 @@ That is the likeliest cause of what is left there; it was not measured apart. [B
 The last was removed. It only shortens the way back from the first burst, and it moves the swings of [bug 762](../bugs/open/0762-seats-swing.md) without ending them.
 Where bytes are what is short, the dearer flow loses a little: 8.5 pages a second against 9.1 at three times on `backplane`, and 9.7 against 10.5 without priority.
 
+**The simulator's crisis collapses at small sizes, before and after.** `--only crisis --online N --seed 38275` slows four shards in proportion. The full size was not run again, and the cause was not traced.
+
+| Online | Lines within 5 s: before; after | Pages a second | Streams that failed unconfirmed, which the judge counts |
+|---|---|---|---|
+| 1,000 | 47%; 64% | 0.5; 0.2 | 8; 0 |
+| 2,000 | 51%; **39%** | 1.8; **0.5** | 16; **31** |
+
 ## Half full looked crowded
 
 A shard with little to do wakes for each packet. One was busy for 62% of its time at about a quarter of the users that fill it, 78% at 55%, and 91% at 90%. Taps call a shard crowded from 80%, and see room only under 75%.
