@@ -16,6 +16,8 @@ struct Distance {
   Duration supplied{};
   // What the two queues must add at least. Part of a handshake's wait may be a longer path.
   Duration least_queue{};
+  // No proof from the flow's own packets takes `least_queue` below this.
+  Duration least_believed{};
   // What the handshake is taken to have waited in each.
   Duration met_up{};
   Duration met_back{};
@@ -29,7 +31,13 @@ struct Distance {
 
   // The flow's path has proved to be no longer than this, so the rest was a queue's.
   void allow(Duration trip) {
-    least_queue -= std::min(round_trip() - std::min(trip, round_trip()), least_queue);
+    // The route's least trip may itself have waited so long. A shorter one shows a false clock.
+    constexpr Duration kSlack = 3ms;
+    if (trip < delay + to_gate - kSlack) {
+      return;
+    }
+    const Duration proved = least_queue - (round_trip() - std::min(trip, round_trip()));
+    least_queue = std::min(least_queue, std::max(proved, least_believed));
   }
 
   // Of a packet that passes the up tap at `at`. What the two queues lack of `least_queue` is added

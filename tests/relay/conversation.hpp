@@ -45,7 +45,9 @@ class Conversation {
     Writer body;
     body.bytes(backplane::bytes_of(tagged));
     body.bytes(packet(kClient, tcp::kAck, hello_record(tls::HandshakeType::kClientHello)));
+    rig_.queued_for += tagged_lag;
     rig_.send(kUpTap, backplane::Kind::kTagged, body.view());
+    rig_.queued_for -= tagged_lag;
   }
 
   void answer_watch(uint16_t tap, bool is_gate) {
@@ -61,8 +63,10 @@ class Conversation {
     finished();
   }
 
-  void flight() {
-    rig_.wait(trip_);
+  void flight() { flight_after(trip_); }
+
+  void flight_after(Duration wait) {
+    rig_.wait(wait);
     if (acknowledges_hello) {
       from_decoy({});
     }
@@ -236,6 +240,8 @@ class Conversation {
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.
   uint16_t full_segment = 0;
   std::optional<tcp::Timestamps> syn_timestamps;
+  // The hello's way from the tap to the relay.
+  Duration tagged_lag{};
   // Of every later packet, either way.
   std::optional<tcp::Timestamps> timestamps;
   bool client_sets_df = true;

@@ -146,6 +146,16 @@ TEST_P(QueuesTest, AFlowSpeedsUpOnceTheQueueThatItsHandshakeMetHasDrained) {
   KNOWN_BUG(3420, { EXPECT_LT(longest, 11ms); });
 }
 
+TEST_P(QueuesTest, OneFlowsFalseTripsLetNoOtherFallBelowTheRoute) {
+  learn();
+  play({.syn = 7ms, .hello = 7ms, .is_pair = true, .is_hello_prompt = true, .hello_answered = now});
+  for (int i = 0; i < 20; ++i) {
+    tcp::Distance played = play(shake_hands(10ms));
+    played.allow(7ms);
+    EXPECT_GT(played.round_trip(), 9500us);
+  }
+}
+
 TEST_P(QueuesTest, NoFlowOnARareLongerPathIsAnsweredSoonerThanThatAllows) {
   for (const Duration path : {13ms, 16ms, 30ms}) {
     for (int i = 0; i < 30; ++i) {

@@ -182,6 +182,30 @@ TEST_F(TooSoon, APromptHelloGivesANewRouteItsDistanceThoughItsSynMetAQueue) {
   EXPECT_EQ(first_answer(talk), 10ms);
 }
 
+// While a tap's pongs are missing, its packets count from their arrival.
+TEST_F(TooSoon, AHelloThatWasLateOnTheBackplaneShowsNoShorterTrip) {
+  rig.silent.insert(Conversation::kUpTap);
+  for (int i = 0; i < 100; ++i) {
+    rig.send(Conversation::kUpTap, Kind::kFromClient, {});
+    rig.wait(20ms);
+  }
+  Conversation& talk = talks.emplace_back(rig, 0, 40ms);
+  talk.acknowledges_hello = true;
+  talk.tagged_lag = 25ms;
+  talk.hello();
+  rig.silent.clear();
+  for (const uint16_t tap : {1, 2, 3}) {
+    talk.answer_watch(tap, tap == Conversation::kGate);
+  }
+  talk.flight_after(15ms);
+  // It is asked again once it answers pings.
+  talk.answer_watch(Conversation::kUpTap, false);
+  rig.wait(120ms);
+  talk.finished();
+  talk.from_client(talk.request());
+  EXPECT_EQ(first_answer(talk), 40ms);
+}
+
 // The way has grown from 10 to 40 ms, which the route's samples do not show yet.
 TEST_F(TooSoon, NorWithASynAckThatMayAnswerAnEarlierSyn) {
   learn_route();

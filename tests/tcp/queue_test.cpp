@@ -74,6 +74,8 @@ TEST_F(Queued, NoAnswerIsSoonerThanTheLeastQueueHoweverTheQueuesMove) {
 TEST_F(Queued, ItSpeedsUpAsFarAsItsPathHasProvedShort) {
   start(12ms);
   EXPECT_EQ(answer_behind(0ms, 0ms).took, 12ms);
+  connection->allow_round_trip(-20ms);
+  EXPECT_EQ(answer_behind(0ms, 0ms).took, 12ms);
   connection->allow_round_trip(4ms);
   connection->allow_round_trip(Duration::max());
   EXPECT_EQ(answer_behind(0ms, 0ms).took, 4ms);

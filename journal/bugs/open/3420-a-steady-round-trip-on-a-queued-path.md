@@ -4,8 +4,8 @@
 
 **Mended in part.** Taps now measure the queues, and relays [play them](../../decisions/playing-queues.md). A small run with libcurl fell from 98.8% to 88.4%, and one with another shape of queue did not fall.
 
-**What is left.** A flow is never answered sooner than its own handshake was, since that may have been on a longer path ([bug 3491](../fixed/3491-a-queue-on-a-rare-longer-path.md)). An ordinary flow mostly is, once the queue has drained.
+A flow now also [falls as far as its own packets prove](../../decisions/shortest-trip.md). In small paired runs Chromium went from 76 to 65%, and behind a slow queue from 80 to 76%.
 
-**Lead.** The decoy's silenced answer to the request is a third trip of the flow's own, and could lower its floor safely.
+**What is left.** A flow falls no further, since it may be on a longer path ([bug 3491](../fixed/3491-a-queue-on-a-rare-longer-path.md)). An ordinary flow does, once the queue has drained. No reading of a tap's can tell the two apart.
 
 **Test,** expected to fail: `QueuesTest.AFlowSpeedsUpOnceTheQueueThatItsHandshakeMetHasDrained`.

@@ -96,7 +96,10 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   if (tcp::is_proxied(trace)) {
     return Outcome::kSynProxy;
   }
-  const std::optional<FirstTrips> trips = FirstTrips::of(trace);
+  std::optional<FirstTrips> trips = FirstTrips::of(trace);
+  if (trips) {
+    trips->hello += dated_late_;
+  }
   // Karn's rule: with a retransmission, nobody knows which SYN was answered.
   if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
     context_.distances.add(route_, *trips);
@@ -371,7 +374,8 @@ Takeover Handoff::take() && {
           station_key_,
           jitter_seed_,
           std::move(calibration_),
-          place_};
+          place_,
+          dated_late_};
 }
 
 }  // namespace refract::relay

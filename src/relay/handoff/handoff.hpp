@@ -25,6 +25,8 @@ struct Takeover {
   std::shared_ptr<Calibration> calibration;
   // Of the new tunnel.
   Place place{};
+  // By how much the trace may understate a trip to the decoy.
+  Duration dated_late{};
 };
 
 // A tagged flow until its claim has won: follows it, finds its offer and says when to claim.
@@ -44,6 +46,9 @@ class Handoff {
   void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at);
   // A copy of a packet, once following().
   void handle_copy(const backplane::Message& message, Instant at);
+  // One of the client's packets is dated this much later than its tap said: see Tap::passed_at().
+  // That is safe for its answer, but makes a trip to the decoy seem shorter.
+  void note_dated_late(Duration late) { dated_late_ = std::max(dated_late_, late); }
   // The gate has passed at least this many of the decoy's packets.
   void handle_count(uint32_t passed) { passed_ = std::max(passed_, passed); }
   // One of the decoy's packets has crossed another tap than the gate.
@@ -94,6 +99,7 @@ class Handoff {
   uint8_t syn_ack_copies_ = 0;
   uint64_t gate_boot_ = 0;
   Duration gate_clock_ahead_{};
+  Duration dated_late_{};
   tcp::Distance distance_;
   std::shared_ptr<Calibration> calibration_;
   uint64_t jitter_seed_ = context_.random.u64();

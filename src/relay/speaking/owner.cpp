@@ -240,7 +240,7 @@ std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeo
                                        takeover.distance);
   }
   std::unique_ptr<ShortestTrip> shortest_trip;
-  if (takeover.distance.least_queue > 0ns) {
+  if (takeover.distance.least_queue > 0ns && takeover.dated_late == 0ns) {
     shortest_trip = std::make_unique<ShortestTrip>(takeover.follower.trace());
     takeover.distance.allow(shortest_trip->value());
   }

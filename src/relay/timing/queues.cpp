@@ -172,6 +172,14 @@ class Queues::RouteQueues final : public tcp::QueueSource {
     return waits;
   }
 
+  // By how much the flow's quicker trip is longer than two flows have shown. A misjudged clock can
+  // shorten both trips of one.
+  [[nodiscard]] Duration excess_of(const FirstTrips& trips) const {
+    constexpr size_t kOfOneFlow = 2;
+    return trips_.size() > kOfOneFlow ? std::max(trips.quicker() - trips_.sorted()[kOfOneFlow], 0ns)
+                                      : 0ns;
+  }
+
  private:
   // What one direction is played from. Nothing if it has no queue.
   struct Model {
@@ -242,6 +250,7 @@ tcp::Distance Queues::play(const Route& route, const FirstTrips& trips, tcp::Dis
   distance.met_back = waited - distance.met_up;
   distance.delay -= waited;
   distance.least_queue = waited;
+  distance.least_believed = waited - std::min(queues->excess_of(trips), waited);
   // The queues go on from where the hello found them.
   const Duration last =
       waited + (trips.is_hello_prompt && waited > 0ns ? trips.hello - trips.quicker() : 0ns);
