@@ -168,6 +168,7 @@ def _figures(fault: str, rounds: list[Round], seconds: float) -> list[Figure]:
     reloaded = [want.loaded - fault_at for want, fault_at in lost] or [0]
     errors = [chat.end - each.fault_at for each in rounds for chat in each.broken_chats
               if chat.start < each.fault_at and chat.error != "timed out"]
+    hung = sum(chat.error == "timed out" for each in rounds for chat in each.broken_chats)
     return [
         Figure(f"{fault}: pages around it", len(around)),
         Figure(f"{fault}: their median, to calm", quantile(around, 0.5), "s", quantile(calm, 0.5)),
@@ -185,6 +186,7 @@ def _figures(fault: str, rounds: list[Round], seconds: float) -> list[Figure]:
         Figure(f"{fault}: those told within 5 s", sum(error <= 5 for error in errors)),
         Figure(f"{fault}: their median error, from the fault", quantile(errors or [0], 0.5), "s"),
         Figure(f"{fault}: their last", max(errors, default=0), "s", at_most=5),
+        Figure(f"{fault}: chats that hung with no error", hung, at_most=0),
         Figure(f"{fault}: flows left plain",
                plain_percent(sum((each.relays.outcomes for each in rounds), Counter[str]())), "%"),
     ]

@@ -9,7 +9,7 @@ The record found one new bug, now fixed: a flow [closed instead of sending its o
 
 ## What is promised
 
-The brief's promises and the manual's on streams are in [the claims](#the-claims). These are new, or no record had seen them.
+The project's promises and the manual's on streams are in [the claims](#the-claims). These are new, or no record had seen them.
 
 |Part|Promise|Where|Result|
 |---|---|---|---|
@@ -85,7 +85,7 @@ Up to five labs shared six cores of a busy machine. No capture and no link misse
 
 Causes are inferred from the faults' times, except where a flow's packets are described. A fourth claim that won as its gate was cut off was Go's, which kept no log of flows. All four flows were reset about 3 s later.
 
-**Bytes after an error.** Twice a client was killed while its relay's uplink was dead. The relay delivered what it had acknowledged 14 to 19 s later, as the brief's second promise demands. The manual admitted this for a stopped client, and now names a killed one too.
+**Bytes after an error.** Twice a client was killed while its relay's uplink was dead. The relay delivered what it had acknowledged 14 to 19 s later, as promise P2 demands. The manual admitted this for a stopped client, and now names a killed one too.
 
 **Going back to a starved relay.** A chat kept a user's first tunnel open. Once one flow got through to it, the client dropped its sound tunnel and went back. One page then took 35 s, where the last had taken 0.9 s.
 One of seven users who had left went back, and another saw three exit addresses. After acfa2707 none of 36 did, though one stream that was already dialling was answered there.

@@ -254,7 +254,7 @@ class FlowJudge:
             return
         handoff = self._handoff(flow)
         logged = labels.find(self._record.proxy_flows, key_of(flow), flow["start_ns"])
-        if logged and (script := self._record.scripts.get(logged)):
+        if logged and (script := self._record.scripts.get(logged)) and flow["silences"]:
             flow = _without_own_pauses(flow, script, "taken_over" in flow["events"])
             self._verdict.counts["flows_with_own_pauses"] += "stalled" not in flow["events"]
         if handoff and 1 in handoff.owners and not self._grant_died_unused(flow, handoff):
