@@ -73,6 +73,7 @@ TEST_F(DemandTest, ASlowPageIsServedMorePatientlyButTheNextIsNot) {
   EXPECT_GT(patience(), at_first);
   open();
   EXPECT_EQ(as_page().value().values[PageSigns::kAge], 0);
+  EXPECT_LT(patience(), 1.1 * at_first);
 }
 
 TEST_F(DemandTest, APageThatFollowsWithinSecondsStartsAfresh) {

@@ -134,10 +134,10 @@ TEST_F(ClientTest, ARelayThatWasCutOffStillGetsToDeliverWhatItHadAcknowledged) {
 struct LongSilence : ClientTest {
   explicit LongSilence(std::vector<Site> listed) : ClientTest({}, std::move(listed)) {}
 
-  Duration longest_wait_of_a_chat() {
+  // By listening first, the client learns that the lightest decoy serves.
+  Duration longest_wait_of_a_chat(Duration listening = 20s) {
     const StreamId id = open();
-    // By listening, the client learns that the lightest decoy serves.
-    world_.run(20s);
+    world_.run(listening);
     Duration longest{};
     for (Duration span = 100s; span < 120s; span += 1s) {
       route_all(Route::kUntapped);
@@ -195,6 +195,11 @@ struct OneLightDecoy : LongSilence {
 
 TEST_F(OneLightDecoy, AChatGoesOnWithinFiveSecondsOfASilentTapsReturn) {
   EXPECT_LE(longest_wait_of_a_chat() / 1ms, 5000);
+}
+
+TEST_F(OneLightDecoy, SoDoesOneThatHadOnlyJustBegun) {
+  const Duration longest = longest_wait_of_a_chat(0s);
+  KNOWN_BUG(1101, { EXPECT_LE(longest / 1ms, 5000); });
 }
 
 TEST_F(OneLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {

@@ -154,8 +154,10 @@ TEST(SlowListener, TellsItsRelayThatItHasGivenTheTunnelUp) {
   ASSERT_TRUE(world.run(1s, [&] { return world.client().ending(id).has_value(); }));
   world.client().set_allowance(UINT64_MAX, world.now());
   world.client().close(id, Ending::kReset, world.now());
-  EXPECT_TRUE(world.run(20s, [&] { return relay->peer_has_left(); }));
-  EXPECT_GT(relay->last_contact(), mended);
+  const Instant closed = world.now();
+  ASSERT_TRUE(world.run(20s, [&] { return relay->last_contact() > mended; }));
+  EXPECT_TRUE(world.run(4s, [&] { return relay->peer_has_left(); }));
+  EXPECT_LE(world.now() - closed, 20s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongListener, testing::Range<uint64_t>(1, 4));

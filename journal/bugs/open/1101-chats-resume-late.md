@@ -13,4 +13,6 @@ By default that pays for 24 KB a second in all, so with five decoys even one who
 
 **Left.** A probe every 4 s fits the budget only if its visit is under 95 KB, so with heavier decoys one of the two promises must give way. A higher `--idle-budget` shortens the wait. To leave a plain probe early would be cheap, and would mark the user.
 
-**Tests.** `OneLightDecoy.AChatGoesOn*`. `NoLightDecoy.AChatGoesOn*` is expected to fail.
+Since [one forecast](../../decisions/one-forecast.md) serves all programs, a chat that began just before the outage waits 7.3 s even with a light decoy, which has not yet served. It waited under 5 s before.
+
+**Tests.** `OneLightDecoy.AChatGoesOn*`. `NoLightDecoy.AChatGoesOn*` and `OneLightDecoy.SoDoesOne*` are expected to fail.
