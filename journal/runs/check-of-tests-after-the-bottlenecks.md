@@ -36,4 +36,4 @@ The new tests of a tap's queues passed 59 times of 59 on a busy machine, 32 of t
 
 ## The product
 
-No loss of data, wrong answer or dead code was found. `ShortestTrip` took any short sum for proof, even a negative one, which only clocks that disagree can give. That was passed to its author.
+No loss of data, wrong answer or dead code was found. `ShortestTrip` took any short sum for proof, even a negative one, which only clocks that disagree can give. 4223ae44 mends that.
