@@ -87,3 +87,29 @@ On a tape, set-up is 30% of the relay's own code. Its largest parts are the sear
 So a cut of a tenth would have to remove most of it. A flow's 34 datagrams in and 16 out, pings included, cannot be fewer without a change to the taps.
 
 The same runs showed [bug 3800](../bugs/fixed/3800-an-idle-relay-seemed-late.md).
+
+## The shipped builds, in turn
+
+The guided relay of 22fa0640, with its taps, against those of 5b999a08. Both had the later rig and clients, and profiles that each had learned from the same recordings. 29 pages a second were offered.
+The runs waited 15 s for the last loads, where the benchmark waits 25. In each, one or two loads were unfinished then, so none counts as within the limits.
+
+| Seed | Relay, in the order run | Carried | Median against direct | Wire | Plain flows, % | Shard, ms a page | Taps' | Cores withheld |
+|---|---|---|---|---|---|---|---|---|
+| 38103 | 5b999a08 | 27.9 | 1.96 | 2.66 | 11.7 | 28.7 | 39 | 0 |
+| | 22fa0640 | 29.1 | **2.80** | 2.38 | 10.7 | 25.9 | 34 | 0 |
+| 38104 | 22fa0640 | 27.5 | 1.81 | 1.91 | 0 | 27.5 | 34 | 0 |
+| | 5b999a08 | 26.9 | 1.93 | 1.92 | 0.2 | 29.9 | 38 | 3.9 |
+| 38105 | 5b999a08 | 27.6 | 1.97 | 1.93 | 4.4 | 31.4 | 43 | 5.8 |
+| | 22fa0640 | 27.2 | **2.60** | 1.74 | 0.8 | 31.5 | 42 | 6.4 |
+
+A page costs the shard no more. **But in both disturbed pairs the later relay's pages were a third slower or more**, with 12 to 14% less cover, as in the pair at 33 offered above. That looks like earlier rationing, and was not traced.
+With seed 38103 both lost a ninth of their flows as `watch_late`, which was not traced either.
+
+| Surveyed sites, 22fa0640 | Seed | Offered; carried | Median against direct | Wire | Flows a page | Shards' cores | Bursts over 0.5 ms late, % | Unfinished |
+|---|---|---|---|---|---|---|---|---|
+| One shard | 38106 | 25; 24.4 | 1.71 | 1.71 | 30.2 | 0.77 | 2.8 | 1 |
+| | 38107 | 25; 24.3 | 1.72 | 1.65 | 32.5 | 0.78 | 1.0 | 0 |
+| | 38108 | 28; **27.1** | 1.64 | 1.72 | 34.3 | 0.85 | 5.4 | 0 |
+| Three shards, and 3,000 idle users | 38102 | 30; 30.1 | 1.51 | 1.84 | 51.1 | 1.74 | 0.2 | 0 |
+
+These clients have a newer forecast than those above, and use fewer flows for a page.
