@@ -66,6 +66,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Playing other people's queues](decisions/playing-queues.md)
 - [Playing a flow that has met a queue](decisions/queued-paths.md)
 - [Sending when the decoy would](decisions/relay-timing.md)
+- [How near a queued flow may be played](decisions/shortest-trip.md)
 - [Stock servers](decisions/stock-servers.md)
 - [What the relay's TCP imitates, in detail](decisions/tcp-corner-cases.md)
 - [A TCP that passes for the decoy's](decisions/tcp.md)
@@ -143,6 +144,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The classifier's bed, controls and probes](decisions/classifier-method.md)
 - [The classifier](decisions/classifier.md)
 - [Why Chromium, a lone decoy and killed relays scored higher](decisions/personas-and-successors.md)
+- [The decoy's present load, and what carries the rest of the score](decisions/present-load.md)
 - [Second tests for the classifier](decisions/second-tests.md)
 - [Cutting the classifier's signal at its sources](decisions/signal-by-source.md)
 - [Tells, and what removing each one did](decisions/tells.md)
@@ -221,6 +223,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The checks after the fixes of 0.5.0's bugs](runs/check-after-the-fixes.md)
 - [The promise check and the simulator, after the warden and long connections](runs/check-after-the-warden.md)
 - [A check of the tests that changed with final errors and queued paths](runs/check-of-tests-after-final-errors.md)
+- [A check of the tests that changed with the work on bottlenecks](runs/check-of-tests-after-the-bottlenecks.md)
 - [A check of the tests that changed with the warden, queues and long connections](runs/check-of-tests-after-the-warden.md)
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)
 - [The final check of 0.5.0](runs/final-check-of-050.md)

@@ -139,6 +139,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3621: a dead flow draws no reset through a slow tap (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
+- [Bug 3830: in a crisis, chats on heavy decoys fill the backplane (open)](open/3830-chats-on-heavy-decoys-fill-the-backplane.md)
 - [Bug 3861: a plain upload gets an error page (open)](open/3861-a-plain-upload-gets-an-error-page.md)
 - [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
 
@@ -870,6 +871,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3721: an owner acknowledged less than its decoy had, and the flow hung](fixed/3721-an-owner-acknowledged-less-than-its-decoy.md)
 - [Bug 3722: ordinary flows lost packets as a warden opened a link](fixed/3722-ordinary-packets-lost-as-a-link-opens.md)
 - [Bug 3800: an idle relay seemed late](fixed/3800-an-idle-relay-seemed-late.md)
+- [Bug 3840: a hello that was late on the backplane showed too short a trip](fixed/3840-a-late-hello-showed-a-short-trip.md)
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)
 - [Bug 3920: a flow closed instead of sending its offer](fixed/3920-a-flow-closed-instead-of-sending-its-offer.md)

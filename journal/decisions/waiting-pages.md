@@ -67,7 +67,7 @@ That is the likeliest cause of what is left there; it was not measured apart. [B
 The last was removed. It only shortens the way back from the first burst, and it moves the swings of [bug 762](../bugs/open/0762-seats-swing.md) without ending them.
 Where bytes are what is short, the dearer flow loses a little: 8.5 pages a second against 9.1 at three times on `backplane`, and 9.7 against 10.5 without priority.
 
-**The simulator's crisis collapses at small sizes, before and after.** `--only crisis --online N --seed 38275` slows four shards in proportion. The full size was not run again, and the cause was not traced.
+**The simulator's crisis collapses at small sizes, before and after.** `--only crisis --online N --seed 38275` slows four shards in proportion. The full size was not run again. [Bug 3830](../bugs/open/3830-chats-on-heavy-decoys-fill-the-backplane.md) has the cause.
 
 | Online | Lines within 5 s: before; after | Pages a second | Streams that failed unconfirmed, which the judge counts |
 |---|---|---|---|

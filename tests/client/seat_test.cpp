@@ -200,5 +200,64 @@ TEST(SmallSeat, ItsFlowsGoToTheDecoyThatWorksThoughOthersPromiseMoreRoom) {
   }
 }
 
+// Each user got in by a heavy decoy, since the relay refused the feed's first flows, and is in
+// line.
+class HeavyStart : public testing::Test {
+ protected:
+  static constexpr int kUsers = 4;
+  static constexpr int kLines = 20;
+  static constexpr uint64_t kCheapLine = 120'000;
+
+  void chat(uint64_t user, Route feed_from_then_on) {
+    World world({sites()[kPushes], site({.host = "heavy.example", .download = 400'000, .calls = 1}),
+                 site({.host = "untapped.example", .upload = 8000, .download = 30'000})},
+                user);
+    world.sites[0].refused = 1;
+    world.sites[2].route = Route::kUntapped;
+    size_t arrived = 0;
+    world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+      while (const size_t part = tunnel->peek(event.stream).size()) {
+        tunnel->consume(event.stream, part);
+        arrived += part;
+      }
+    };
+    Client& client = world.client();
+    const StreamId stream = client.open({"chat.example", 443}, world.now());
+    ASSERT_TRUE(world.run(40s, [&] { return client.writable(stream) > 0; }));
+    world.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{Size::kInLine, 3min}.store());
+    ASSERT_TRUE(world.run(20s, [&] { return client.has_small_seat(); }));
+    world.sites[0].refused = 0;
+    world.sites[0].route = feed_from_then_on;
+    const uint64_t before = client.spent();
+    for (size_t line = 1; line <= kLines; ++line) {
+      client.write(stream, Bytes(40), world.now());
+      world.run(5s);
+      in_time_ += arrived == 40 * line ? 1 : 0;
+    }
+    spent_ += client.spent() - before;
+  }
+
+  uint64_t spent_ = 0;
+  int in_time_ = 0;
+};
+
+TEST_F(HeavyStart, AChatMovesToTheLightDecoy) {
+  for (int user = 0; user < kUsers; ++user) {
+    chat(user, Route::kTapped);
+  }
+  EXPECT_GE(in_time_, kUsers * kLines * 9 / 10);
+  KNOWN_BUG(3830, { EXPECT_LT(spent_, kUsers * kLines * kCheapLine); });
+}
+
+TEST_F(HeavyStart, AChatIsCheapAndPromptThoughNoLightDecoyWorks) {
+  for (int user = 0; user < kUsers; ++user) {
+    chat(user, Route::kUntapped);
+  }
+  KNOWN_BUG_IN_EACH(3830, {
+    EXPECT_GE(in_time_, kUsers * kLines * 9 / 10);
+    EXPECT_LT(spent_, kUsers * kLines * kCheapLine);
+  });
+}
+
 }  // namespace
 }  // namespace refract::client
