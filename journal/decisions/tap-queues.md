@@ -25,7 +25,7 @@ A flow whose packets are sprayed over queues, which no card does, can lose a hel
 
 They can in two ways, and both need a shared processor.
 
-- **Time.** The kernel gives each queue a turn of 64 frames. For the backplane that is about 130 Emits, or 300 µs.
+- **Time.** The kernel gives each queue a turn of 64 frames. For the backplane that is about 130 Emits, or by arithmetic 300 µs.
 - **Room.** A processor has one ring for the client's port. At 20 pages a second, Emits fill a veth's 256 places in 4 ms.
 
 A cell's tap had one ring for all processors. To stage that, the ring was left unread for 40 ms of each second, under 5 pages and 2,000 ordinary frames a second.
