@@ -212,6 +212,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The first working version, the released one, and the present one](runs/first-version.md)
 - [The fleet's measurements, up to 0.5.0](runs/fleet-measurements.md)
 - [Running the fleet on separate machines](runs/fleet-runs.md)
+- [One tap, and one relay, at their design load](runs/one-node.md)
 
 ### Taps
 

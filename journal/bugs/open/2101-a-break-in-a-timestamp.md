@@ -12,3 +12,5 @@
 
 `absences` 198936 had one beside 1,305 handoffs, on three shared cores. The first owner, which had no scheduled fault, left the client's FIN and its three repeats unanswered for 2.4 s, and the taps were restoring its flows meanwhile.
 The break was on the first packet of the burst that followed. So there the relay had stood still for longer than the checker's 2 s. What held it, and whether the packet was stamped before that, is not known.
+
+[Eighty cells](../../runs/cells-again.md#the-promises) had 65 such breaks in 24,934 handoffs, nearly all after a third of the relays had lost power in a collapsed fleet. None was read.
