@@ -872,6 +872,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3721: an owner acknowledged less than its decoy had, and the flow hung](fixed/3721-an-owner-acknowledged-less-than-its-decoy.md)
 - [Bug 3722: ordinary flows lost packets as a warden opened a link](fixed/3722-ordinary-packets-lost-as-a-link-opens.md)
 - [Bug 3800: an idle relay seemed late](fixed/3800-an-idle-relay-seemed-late.md)
+- [Bug 3802: the test for fixed tells ran on busier cores than its profiles](fixed/3802-the-test-for-fixed-tells-ran-on-busy-cores.md)
 - [Bug 3840: a hello that was late on the backplane showed too short a trip](fixed/3840-a-late-hello-showed-a-short-trip.md)
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)

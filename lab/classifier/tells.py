@@ -62,7 +62,7 @@ def find(data: Dataset) -> list[Tell]:
 def find_fixed(data: Dataset) -> list[Tell]:
     """Where ordinary flows take a few values at most, and most suspects take none of those.
 
-    Only features that no load on the machine can move are looked at, so a few dozen flows do.
+    No time is looked at, so a few dozen flows do, if the decoys are as busy as in their profiles.
     """
     steady = [index for index, name in enumerate(data.names) if name.startswith(_STEADY)]
     found = []

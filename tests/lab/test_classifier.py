@@ -14,6 +14,10 @@ from lab.classifier.flaws import FLAWS
 from lab.classifier.scores import score
 from lab.plan import Options
 
+# As the profiles were recorded. A busy nginx reads a client's first records together, and then
+# answers in other records than an idle one.
+pytestmark = pytest.mark.alone
+
 # One for each server program.
 DECOYS = ("news", "app", "photos")
 PAIRS = 40
