@@ -140,6 +140,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
 - [Bug 3801: pages slow down more than they did when a relay's host is disturbed (open)](open/3801-pages-slow-more-on-a-disturbed-host.md)
+- [Bug 3802: a busy nginx answers in other records than its profile has (open)](open/3802-a-busy-nginx-answers-in-other-records.md)
 - [Bug 3830: in a crisis, chats on heavy decoys fill the backplane (open)](open/3830-chats-on-heavy-decoys-fill-the-backplane.md)
 - [Bug 3861: a plain upload gets an error page (open)](open/3861-a-plain-upload-gets-an-error-page.md)
 - [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
@@ -872,7 +873,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3721: an owner acknowledged less than its decoy had, and the flow hung](fixed/3721-an-owner-acknowledged-less-than-its-decoy.md)
 - [Bug 3722: ordinary flows lost packets as a warden opened a link](fixed/3722-ordinary-packets-lost-as-a-link-opens.md)
 - [Bug 3800: an idle relay seemed late](fixed/3800-an-idle-relay-seemed-late.md)
-- [Bug 3802: the test for fixed tells ran on busier cores than its profiles](fixed/3802-the-test-for-fixed-tells-ran-on-busy-cores.md)
 - [Bug 3840: a hello that was late on the backplane showed too short a trip](fixed/3840-a-late-hello-showed-a-short-trip.md)
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)

@@ -8,7 +8,7 @@ Subject: Scale, and versions compared
 Does the fleet carry 1,000 pages a second with under 0.1% failed once the rig has room, with split routes and the default persona? And what does the crash of a third of the relays do at that load?
 The plan is one cell and eight, and then 60 only if eight carry 85% of linear.
 
-**The answer is no.** Eight cells carried 178 pages a second with 0.09% failed, but 60 and 80 carried at most 744 and 926, with up to half failed. That is worse than the first run's 64.
+**The answer is no.** Eight cells carried 178 pages a second with 0.09% failed, but 60 and 80 carried at most 744 and 926, with up to 54% failed. That is worse than the first run's 64.
 
 ## The bed
 
@@ -41,12 +41,12 @@ A lone cell carried 15 a second beside A, on a host that withheld 37% of its tim
 
 ## What filled
 
-**The races were lost first.** At the lowest load of B and C the median machine was over 40% idle, yet a fifth of the flows stayed plain, mostly as `watch_late` and `decoy_answered`.
+**The races were lost first.** At the lowest load the median cell was 44% idle in B and 42% in C, yet a fifth of the flows stayed plain, mostly as `watch_late` and `decoy_answered`.
 A relay's mean claim took 4.6 ms in A, 8.9 in B and 11.7 in C, at the median relay, and 18 to 20 ms at the ninth decile. The overlay lost 1.7 million datagrams in C, against 6,427 in the eight cells beside it.
 With two taps in a group, a watch needs three machines to be awake. In B, cells with under 5% withheld took 41 s a page beside a partner with 36%, and 4 s beside a sound one.
 
 **Then the cells filled.** A plain flow is a whole visit to a real decoy, and its user starts another. Both cost the cell's own cores, which real users and decoys would not share. A full cell makes its tap late, so more flows stay plain.
-Neither large run came back from that when the load fell.
+Neither large run came back in the one phase between its peak and its crash, which still offered over 1,000. In C, 1,369 pages left no record, and are in no row.
 
 | C, at 1,040 offered: median; 90%; 99% | Directly | Through the station |
 |---|---|---|
