@@ -197,6 +197,8 @@ def test_either_link_port_follows_the_other(rig: Rig) -> None:
             rig.lab.output(rig.outside, ["ip", "link", "set", rig.port("tap", failed, "o"), state])
             wait_until(lambda: has_carrier(rig, other) == (state == "up"),
                        f"{other} to go {state}")
+        # A cable that is pulled before the tap has seen its carrier takes 30 s, which is bug 1383.
+        await_ports(rig)
 
 
 def test_settings_that_the_host_undoes_are_put_back(rig: Rig) -> None:
