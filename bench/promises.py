@@ -1,4 +1,4 @@
-"""Checks P1 to P4 on loaded labs, each under one kind of trouble. See docs/promises.md."""
+"""Checks P1 to P4 on loaded labs, each under one kind of trouble. See docs/design/promises.md."""
 
 import json
 import os

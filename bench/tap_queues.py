@@ -1,4 +1,4 @@
-"""A lab's tap with several queues on each port, on cores dealt out as docs/tap.md asks."""
+"""A lab's tap with several queues on each port, on cores dealt out as docs/design/tap.md asks."""
 
 import socket
 from contextlib import contextmanager

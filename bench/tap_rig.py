@@ -21,7 +21,7 @@ from lab.runtime import BIN, Lab, lab_dir, lab_name, run
 
 Result = dict[str, Any]
 
-# What docs/tap.md asks for 25,000 hellos a second.
+# What docs/design/tap.md asks for 25,000 hellos a second.
 CHECKERS = 1 if "avx512ifma" in Path("/proc/cpuinfo").read_text() else 3
 
 FLEET = """version = 1
@@ -175,7 +175,7 @@ class Rig:
                    if "_xdp_packets:" in line)
 
     def _launch(self) -> None:
-        """Off the queues' processors, as docs/tap.md asks of an operator."""
+        """Off the queues' processors, as docs/design/tap.md asks of an operator."""
         with confined_to(self.spare_cpus):
             station.launch(self.lab, self.tap)
 

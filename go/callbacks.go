@@ -5,7 +5,7 @@ import "C"
 
 import "runtime/cgo"
 
-// A State is how the client fares. docs/client.md says what the user should do in each.
+// A State is how the client fares. docs/use/client.md says what the user should do in each.
 type State int32
 
 // A later library may have more.

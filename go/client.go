@@ -1,6 +1,6 @@
 // Package refract runs the Refraction Relay client inside a Go program, and dials through it.
 //
-// It links librefract.so, or librefract.a with the build tag refract_static. docs/library.md is the
+// It links librefract.so, or librefract.a with the build tag refract_static. docs/reference/library.md is the
 // guide, and refract.h has each setting's limits.
 package refract
 

@@ -1,1 +1,1 @@
-"""A sealed network of namespaces in which the real programs meet a censor. See docs/lab.md."""
+"""A sealed network of namespaces in which the real programs meet a censor. See docs/reference/lab.md."""

@@ -1,4 +1,4 @@
-"""Handoffs as seen on the taps' backplane ports, read by docs/backplane.md and no product code."""
+"""Handoffs as seen on the taps' backplane ports, read by docs/reference/backplane.md and no product code."""
 
 import struct
 from collections import Counter

@@ -1,4 +1,4 @@
-/* Watch, claim, succession, reboot, expiry and port reuse, in every order. docs/verification.md
+/* Watch, claim, succession, reboot, expiry and port reuse, in every order. docs/design/verification.md
  * lists what is assumed and how to run it. */
 
 #include "rules.pml"

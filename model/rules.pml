@@ -1,4 +1,4 @@
-/* The handoff's safeguards. The tens give the rule's number in docs/handoff.md; rules A to E are
+/* The handoff's safeguards. The tens give the rule's number in docs/design/handoff.md; rules A to E are
  * 21 to 25. */
 
 #define WATCH_FIRST 10     /* every tap watched before the client's Finished passed */

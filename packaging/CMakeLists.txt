@@ -10,7 +10,7 @@ endfunction()
 install_documents(client)
 install(FILES ../LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract0
         COMPONENT library)
-install(FILES ../docs/library.md ../docs/client.md
+install(FILES ../docs/reference/library.md ../docs/use/client.md
         DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev COMPONENT development)
 install(FILES ../LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev
         COMPONENT development)

@@ -1,7 +1,7 @@
 """The sites that real browsers load, as a pure function of a seed.
 
 Each site has two pages. The first meets a cold cache, and the second reuses much of the first.
-docs/traffic.md gives the source of each figure, and says which are assumed.
+docs/reference/traffic.md gives the source of each figure, and says which are assumed.
 """
 
 import itertools

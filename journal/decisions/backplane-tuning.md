@@ -2,7 +2,7 @@
 
 Subject: The backplane
 
-[backplane.md](../../docs/backplane.md) has the protocol, and `src/wire/backplane/messages.hpp` each field. These are the smaller rules, as of 0.5.0.
+[backplane.md](../../docs/reference/backplane.md) has the protocol, and `src/wire/backplane/messages.hpp` each field. These are the smaller rules, as of 0.5.0.
 
 ## Messages
 
@@ -22,7 +22,7 @@ answer outgrows its request by more than the 88 bytes that every driver leaves X
 checks each by itself, forks the frame once for each, and cuts every copy down to its own packet. Every 2 s a shard sends each of its gates
 Measures of 3,372, 3,096, 2,972 and 1,972 bytes, and fills datagrams up to the longest that arrived in this round or the last. So no setting
 names the MTU, and a switch that carries less than the ports do loses only Measures. If the MTU is lowered under load, joined Emits are lost for up to 4 s.
-A shard also sends each tap that it hears a Measure of 1,972 bytes, every second or, with over four taps, in turn. After five in a row are lost, its pings report full load to that tap's route group. Losses on a [full link](../../docs/backplane.md#priority) do not count.
+A shard also sends each tap that it hears a Measure of 1,972 bytes, every second or, with over four taps, in turn. After five in a row are lost, its pings report full load to that tap's route group. Losses on a [full link](../../docs/reference/backplane.md#priority) do not count.
 
 **ACKs** need no answer before the decoy would have given one. A shard that gets 6 a millisecond from one tap sends it Collects every
 millisecond, until that falls below 3, and the tap holds its ACKs and other short packets meanwhile. Each keeps the time at which it passed, so the relay's TCP
@@ -35,7 +35,7 @@ does what it would have done.
 | Anything else | At once |
 | Anything, after 20 ms without a Collect, or with 64 pages waiting | At once |
 
-Nothing is joined while the backplane [loses datagrams](../../docs/backplane.md#loss).
+Nothing is joined while the backplane [loses datagrams](../../docs/reference/backplane.md#loss).
 
 A shard sends by AF_XDP, to the next hop that the kernel's tables name, so its host's firewall, IPsec rules, queueing discipline and captures do not see most of what it
 sends to taps. It uses its UDP socket where that hop is not on Ethernet, where the port led to no tap when the relay started, or where another program has the port's queue; the log tells of the last two. It keeps a hop that the kernel forgets at a loss of carrier, so a cut does not last until the next ARP request.
@@ -43,7 +43,7 @@ It never moves to a wider route on another port, such as the default one, so not
 
 ## Measuring the queue
 
-Every 60 ms a shard sends each of its gates a Measure with no padding. By how much that takes longer than a ping, it learns the packets' queue, and sets its [seats](../../docs/overload.md).
+Every 60 ms a shard sends each of its gates a Measure with no padding. By how much that takes longer than a ping, it learns the packets' queue, and sets its [seats](../../docs/operate/overload.md).
 Other taps get one with each long Measure. A link where one is lost or 25 ms late counts as full, and those links share one more every 60 ms. So a shard with no flow rations too.
 
 ## Pings
@@ -66,7 +66,7 @@ them. A tap that has heard no shard for half a tick therefore asks the last one 
 
 A ping which says that its sender does not hear the tap is no sign of life. So a relay that is cut off in one direction fares as one that is cut off in both.
 
-Pings also carry the [leases](../../docs/silent-taps.md), and no turn is then longer than 360 ms.
+Pings also carry the [leases](../../docs/operate/silent-taps.md), and no turn is then longer than 360 ms.
 
 | Message | Has |
 |---|---|
@@ -88,7 +88,7 @@ A gate passes no packet that lies beyond the decoy's last byte until the owner's
 
 | What | Time |
 |---|---|
-| A gate gives up on a silent owner after | 60 ms, or 1 s if [its kernel answers](../../docs/relay.md) |
+| A gate gives up on a silent owner after | 60 ms, or 1 s if [its kernel answers](../../docs/design/relay.md) |
 | A shard takes a tap for silent, after the first request that it did not answer | 65 to 80 ms |
 | An owner gives up its flows at a gate that answers no ping for | 2 s |
 | A flow that has no relay is dead after | 4.2 s |

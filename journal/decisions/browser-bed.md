@@ -5,7 +5,7 @@ Subject: Testing
 **Problem.** The scheduler was fitted to `lab-web`, whose pages have two waves, small hellos and one connection to a host. It took 1.8 times the direct time. In a trial, Chromium took 3 to 5 times,
 but on six pages of one shape, all cold, with one direct run. Nothing could be tuned on that. The old traces were no better: manuals of 35 KB on one host, cut into rounds by the proxy that recorded them.
 
-**Design.** [docs/traffic.md](../../docs/traffic.md#pages-for-real-browsers) describes the corpus and the method. These were the choices:
+**Design.** [docs/reference/traffic.md](../../docs/reference/traffic.md#pages-for-real-browsers) describes the corpus and the method. These were the choices:
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

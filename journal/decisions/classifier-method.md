@@ -2,7 +2,7 @@
 
 Subject: The classifier
 
-[classifier.md](../../docs/classifier.md) has the commands and the pass mark. These are the details and their reasons, as of 0.5.0.
+[classifier.md](../../docs/design/classifier.md) has the commands and the pass mark. These are the details and their reasons, as of 0.5.0.
 
 ## The load
 
@@ -106,7 +106,7 @@ Quick comparisons cross-validate. Under about 1,000 flows a side they score a fe
 | `real:R` | R other real ones. This is the control, and needs `--flows R` |
 | `remix:R` | Remixed from a whole profile of R recordings |
 | `starter:R` | A new client's, from that profile's starter |
-| `shares:R` | The product's with no unplayed recording: remixed from each of that profile's [shares](../../docs/cover.md) in turn |
+| `shares:R` | The product's with no unplayed recording: remixed from each of that profile's [shares](../../docs/design/cover.md) in turn |
 | `dealt:R` | The product's with a pool: each recording once, and then as `shares` |
 | `shares:R:B`, `dealt:R:B` | The same, learned in batches of B recordings |
 

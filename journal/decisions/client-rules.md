@@ -2,7 +2,7 @@
 
 Subject: The client and the tunnel
 
-The [client's guide](../../docs/client.md) gives the ideas. This entry keeps the constants and corner cases as they stood in 0.5.0.
+The [client's guide](../../docs/use/client.md) gives the ideas. This entry keeps the constants and corner cases as they stood in 0.5.0.
 [scheduler.md](scheduler.md), [working-set.md](working-set.md) and [blame.md](blame.md) have the designs that lost.
 
 ## Choosing decoys
@@ -26,7 +26,7 @@ With nine decoys or fewer it uses them all.
   These later tries start four round trips apart, and slow down to 32 within one round. From then on the decoys take strict turns.
 - **The nearest wins.** Every fourth visit goes to a challenger, until four of the kind have worked. It takes over if its round trip is a tenth shorter. Challengers come from the catalogue
   before the bundle.
-- **Profiles.** A trial needs only the starter, of a few KB. A [share](../../docs/cover.md#shares) is fetched once a decoy has worked and is the best of its kind.
+- **Profiles.** A trial needs only the starter, of a few KB. A [share](../../docs/design/cover.md#shares) is fetched once a decoy has worked and is the best of its kind.
 - **Blame.** The client logs its last 512 outcomes, and derives every rest and its state from them. A failure counts against a decoy only if others went on working. If one that was working failed too, and none worked
   for 1.5 s, that was an outage, and counts against none. For failed handshakes, to work is to answer, which a sign-in page cannot fake. For plain flows it is to be taken over, and an outage takes two decoys.
 - **Rests.** A decoy whose flow is not taken over rests, up to 8.5 minutes: twice as long each time, or four times if it has never
@@ -67,7 +67,7 @@ A *burst* is all that follows when a program speaks after 3 s of quiet, or opens
 - **Throttled decoys.** If all flows to a decoy crawl, another decoy is tried beside it. If that is four times as fast, the first one's room is forecast at the rate that was seen, for a minute.
 - **Slow links.** At 128 kbit/s, 200 KB take 25 to 35 s. Three such answers at once take over 100 s, and may be silent for a minute.
 - **Idle.** While a stream is open, the decoy with the cheapest steady trickle is kept playing. If its visits are over 50 KB, each waits for 1.2 s of silence, and
-  for the [idle budget](../../docs/client.md#what-it-spends).
+  for the [idle budget](../../docs/use/client.md#what-it-spends).
   With none open there is no traffic, but for up to 45 s of fetching profiles.
 
 ### Too little room
@@ -81,7 +81,7 @@ The client can only be as good as the decoys that work from its network.
 | Has room upward within a second | A new stream takes about 6 s after its relay dies, since such a visit first speaks after 2 s and the stream needs two turns. |
 | Has any room upward | Nothing is sent: `little room` after 10 s, and `no room` after 45 s. |
 | Sends downloads or answers of any size | `little room`. A trickle brings 16 KB/s, so a page takes minutes. With only sites for uploads, `no room` after 20 s. |
-| Holds a connection open | An idle tunnel or a chat takes the whole [idle budget](../../docs/client.md#what-it-spends). |
+| Holds a connection open | An idle tunnel or a chat takes the whole [idle budget](../../docs/use/client.md#what-it-spends). |
 | Holds a connection open or takes frequent small requests | The same, and pushes and lines take tens of seconds. |
 
 It gives up, with `no room`, only if a page of 1 MB would both take over three minutes and cost over 100 MB. If a decoy with room has worked since the start, it first waits 45 s for that. Its own fetches of profiles do not count.
@@ -100,12 +100,12 @@ looks up or dials a destination itself.
 
 | Case | Result |
 |---|---|
-| No tunnel within 10 s, as when every relay is full or late, or only one that has [too little room](../../docs/tunnel.md#delivery) for its streams; or within 45 s, if the client has one whose relay is silent, or a handshake is slow but gets on | SOCKS code 3, HTTP 503 |
+| No tunnel within 10 s, as when every relay is full or late, or only one that has [too little room](../../docs/reference/tunnel.md#delivery) for its streams; or within 45 s, if the client has one whose relay is silent, or a handshake is slow but gets on | SOCKS code 3, HTTP 503 |
 | The relay dies, or is restarted or removed | Streams that have not had their "success" ask another relay too, and the first to connect gets them. So a destination may see one more connection, which brings no byte, and a refusal waits until the first relay has answered or is known to be gone. The rest are reset as soon as it has restarted, or within 5 s if it stays away. A pause or cut of up to 3 s, or any fault of a tap, loses no stream. A destination that serves one connection must refuse a second, and not leave it waiting. |
 | No flow reaches the relay | Streams wait for 45 s from the first flow that fails, and are then reset. A new stream of which the relay says nothing for 45 s is refused. |
 | The state is `pages wait` | Streams with 16 KB waiting only trickle. Beyond two new streams to a host, further ones get no answer until the turn. None is refused or reset. |
 | The daily cap is reached | Streams are reset, and new ones refused. |
-| The state is `no room` | Streams that are [stuck for lack of room](../../docs/client.md#too-little-room) are held, and as a rule new ones refused. |
+| The state is `no room` | Streams that are [stuck for lack of room](../../docs/use/client.md#too-little-room) are held, and as a rule new ones refused. |
 | The destination resets | The bytes before that, and then a reset. A program that reads nothing for 30 s gets the reset without the rest. |
 | The program half-closes and waits for the end | It sees the end only once the destination's TCP has its whole upload. One that has closed, or had seen the end before it finished, cannot be told of a loss. |
 | The program is on another machine, or in another network namespace | In the two cases above only its TCP is seen. It must read enough to reopen its window every 15 minutes, or every 30 s if over 32 KiB of its own can no longer be sent. It has half-closed only once its FIN has arrived. |

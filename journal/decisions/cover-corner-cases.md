@@ -2,7 +2,7 @@
 
 Subject: Cover
 
-These are the details behind [docs/cover.md](../../docs/cover.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
+These are the details behind [docs/design/cover.md](../../docs/design/cover.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
 
 ## Draws
 
@@ -36,7 +36,7 @@ A censor knows our flows above all because they repeat each other. So a site sho
 
 | Word | What it is |
 |---|---|
-| Pool | Up to 32 *batches* of one site: profiles that were [recorded](../../docs/decoys.md) after the listed one. It rolls with no new bundle. |
+| Pool | Up to 32 *batches* of one site: profiles that were [recorded](../../docs/operate/decoys.md) after the listed one. It rolls with no new bundle. |
 | Share | A small profile with an id of its own. Every relay cuts each profile and batch into the same shares, mostly of 64 to 127 recordings and 40 to 80 KB. |
 
 A new client fetches one share of the pool, or else of the listed profile. With a pool, it gets the latter with its next tunnel. It stores only that one, and drops the visits that it has drawn from it once it has a share of the pool.
@@ -72,7 +72,7 @@ client's first record and first request, and how it cut and timed its own. Of 25
 
 Until the relay has proved itself, each client record holds valid HTTP/1.1 or HTTP/2 of exactly the scripted size: the learned
 method, target and fields, a random cookie for the rest, and random bodies. The first cookie holds the offer, in the room of the
-visitor's own: see [decoys.md](../../docs/decoys.md). Where that is short or missing, the least needed fields give way. A real decoy cuts its records as it likes, so the client then waits for heads and ends of responses instead of counting
+visitor's own: see [decoys.md](../../docs/operate/decoys.md). Where that is short or missing, the least needed fields give way. A real decoy cuts its records as it likes, so the client then waits for heads and ends of responses instead of counting
 records. Like a real client it takes a body of known length as ended with its last byte, and leaves it to the kernel whether a close is a
 reset. It obeys HTTP/2's flow control, and closes at a `GOAWAY` or at anything that is not HTTP. Once every request is answered, it
 waits for whatever else the script expects, such as the server's close, only until a second after its time.
@@ -105,7 +105,7 @@ each end keeps both distributions whole. Do not give `tcpdump` its `--immediate-
 A profile goes to every user, and so to the censor. It keeps methods, paths, query values of up to 8 characters (longer ones, long names with no value, and names that look random become
 zeros), HTTP/2's control frames, and a fixed list of fields such as `Accept` and `User-Agent`. It keeps no cookie, credential,
 referrer, body or address. A visit that asks for a random-looking path of a rare kind is left out, up to 5% of visits. Before it can be listed,
-`profile probe` takes out every path that a logged-out visitor [does not find](../../docs/decoys.md).
+`profile probe` takes out every path that a logged-out visitor [does not find](../../docs/operate/decoys.md).
 
 ### Captures of a busy machine
 
@@ -133,7 +133,7 @@ listed already, or by an edit of the fleet file, keeps nginx's defaults, and `ch
 | Silence between requests | A whole visit without its close | 75 s, then `close_notify` |
 | Silence in a request's body | A visit that stops at its first body | 60 s |
 | Odd records that are ignored in a row: forged, empty, overlong, ChangeCipherSpec, plain alert, plain handshake | Up to 40 of each, on a connection without a request; the least of three tries | None; an alert |
-| Silence before a TCP keep-alive, which goes into the [habits](../../docs/tcp.md#formats-and-limits) | Two or three more whole visits without their close; the shortest silence that a connection's first bare ACK ends | What the visits showed, mostly none |
+| Silence before a TCP keep-alive, which goes into the [habits](../../docs/design/tcp.md#formats-and-limits) | Two or three more whole visits without their close; the shortest silence that a connection's first bare ACK ends | What the visits showed, mostly none |
 
 A timer that outlasts `--seconds` (330) is taken to be three times that, or the default if that is longer. A relay waits longer if the visit itself has a longer pause, and at least 60 s for a
 client that does not read.
@@ -149,7 +149,7 @@ A client's gaps under 4 ms, and its time over each handshake flight, were the re
 timing the same, and those gaps are stretched by the ratio. So learn on the machine that ran the browser, or pass `--captured-elsewhere`, which leaves the gaps as they are.
 
 A browser that waits for a core also reads late, and its kernel then acknowledges many segments at once. So at one in three wake-ups for a long record, the client waits as long as a recorded hello took
-over their median, up to 40 ms, or as [this machine's threads wait](../../docs/cover.md#work-and-waits) if that is longer. A [persona](../../docs/personas.md) with no `read_buffer`, such as libcurl, reads at once.
+over their median, up to 40 ms, or as [this machine's threads wait](../../docs/design/cover.md#work-and-waits) if that is longer. A [persona](../../docs/design/personas.md) with no `read_buffer`, such as libcurl, reads at once.
 
 ## Site models
 

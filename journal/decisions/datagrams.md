@@ -3,7 +3,7 @@
 Subject: The client and the tunnel
 
 The tunnel carried only streams, so calls had to fall back on TCP, where one stalled flow holds up all that follows. The target was that at 50 datagrams a second each way,
-95% arrive under 150 ms later than direct. [tunnel.md](../../docs/tunnel.md#datagrams) has the protocol.
+95% arrive under 150 ms later than direct. [tunnel.md](../../docs/reference/tunnel.md#datagrams) has the protocol.
 
 ## The protocol, decided by argument
 

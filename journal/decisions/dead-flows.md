@@ -201,7 +201,7 @@ Such segments now go to another relay once the owner has been silent for about 1
 
 ### Still open
 
-The last campaign ([results](../../docs/verification.md#measured)) had two violations in 5.3 million handoffs under overlapping faults. Neither cure is built.
+The last campaign ([results](../../docs/results.md#the-simulator-and-the-model)) had two violations in 5.3 million handoffs under overlapping faults. Neither cure is built.
 
 - A copy at the same epoch should not replace the boot that an entry has from its owner, and a boot of 0 should count as unknown.
 - A relay should spare a try from played loss after 2 s of silence, and not 8. The judge cannot see such a loss.

@@ -2,14 +2,14 @@
 
 Subject: Faults and overload
 
-These are the exact conditions and reasons of the clauses in [fault-model.md](../../docs/fault-model.md). Those marked † excuse nothing in a judge.
+These are the exact conditions and reasons of the clauses in [fault-model.md](../../docs/design/fault-model.md). Those marked † excuse nothing in a judge.
 
 ## Where the decoy may be heard
 
 | Clause | When | Why |
 |---|---|---|
 | `untapped-route` | A route moves a live flow onto a link with no tap, or with a bypassed one. Or the flow began before the carrier took a link back from a warden, and crosses that link before its tap is recalled. | Nothing of ours is in the way. |
-| `all-forgot` † | A tap loses its [record](../../docs/formats.md) along with its memory, and no other tap can tell it of its flows. Either every relay has restarted too, and no tap of the group has kept its record; or the flow's decoy has just been unlisted. | The tap then has exactly what a new one has, and the nodes what they have at a first start. |
+| `all-forgot` † | A tap loses its [record](../../docs/reference/formats.md) along with its memory, and no other tap can tell it of its flows. Either every relay has restarted too, and no tap of the group has kept its record; or the flow's decoy has just been unlisted. | The tap then has exactly what a new one has, and the nodes what they have at a first start. |
 | `removed-site` † | A relay and all taps of its route group are removed without hearing of it, and go on. A route then moves from them onto a tap that has been given their clients. | They cannot tell that from the death of the other sites, nor the others from theirs. |
 | `forged-syn` † | A SYN on an owned flow's ports crosses a tap that lacks the owner's notice, is catching up, or has not heard the owner for 0.5 s. The decoy accepts it. | To that tap it is a new connection's SYN, which may not be held back for long. |
 | `stopped-clock` † | A tap that may be left out is paused together with its clock, and a decoy's packet then reaches it before any shard's ping. | It wakes with a lease that has run out, and nothing on its machine shows that. |
@@ -37,11 +37,11 @@ The first two clauses are choices. A live owner knows what it last sent, and cou
 
 | Clause | When | Why |
 |---|---|---|
-| `dark-link` | A tap without power takes its link down. Until it has [caught up](../../docs/handoff.md), it also drops what listed decoys send on connections that it has not seen begin: for 270 s if nobody can tell it of every flow. Such a flow loses packets, and may time out. The client's packets pass, so a silenced decoy may get a record that it cannot open. | So would a router. An old connection may be a refracted one. |
-| `fence` | A route moves onto a tap that has [lost its lease](../../docs/silent-taps.md). An ordinary or refused connection to a listed decoy stalls, which the simulator counts as a break of P3 or P4. A refracted one is not heard by its relay, as on a dark link. | The tap cannot tell it from a flow that was taken over without it. |
+| `dark-link` | A tap without power takes its link down. Until it has [caught up](../../docs/design/handoff.md), it also drops what listed decoys send on connections that it has not seen begin: for 270 s if nobody can tell it of every flow. Such a flow loses packets, and may time out. The client's packets pass, so a silenced decoy may get a record that it cannot open. | So would a router. An old connection may be a refracted one. |
+| `fence` | A route moves onto a tap that has [lost its lease](../../docs/operate/silent-taps.md). An ordinary or refused connection to a listed decoy stalls, which the simulator counts as a break of P3 or P4. A refracted one is not heard by its relay, as on a dark link. | The tap cannot tell it from a flow that was taken over without it. |
 | `lost-datagram` | The backplane loses every copy of a packet of an owned flow. It looks like a loss between tap and decoy, but is never a gap at the handoff. | The packet exists only on the backplane. |
 | `held-watch` † | A tagged flow that stayed plain loses its decoy's packets at a tap that cannot yet learn that no claim won, because that tap or one that may know is away, or because its gate has lost its memory, and so has its relay or a second tap. It may time out. | To guess would trade P1 for P4. |
-| `open-claim` | The gate is cut off after it has granted a claim, and before any tap has heard the winner use it. The client hears nothing until the gate is back, however long that takes. If it is over 2 s, the flow is then played out as by a successor. A gate that is its clients' only tap lets the flow go on as plain after 1 s. | To the other nodes this looks like a claim that never arrived, whose flow is plain: a reset would break P4. To the gate it looks like a grant that the other taps know of: to pass the decoy would break P1. The [model](../../docs/verification.md) fails with either. A gate that still hears takes the winner's notice, or its repeated claim. |
+| `open-claim` | The gate is cut off after it has granted a claim, and before any tap has heard the winner use it. The client hears nothing until the gate is back, however long that takes. If it is over 2 s, the flow is then played out as by a successor. A gate that is its clients' only tap lets the flow go on as plain after 1 s. | To the other nodes this looks like a claim that never arrived, whose flow is plain: a reset would break P4. To the gate it looks like a grant that the other taps know of: to pass the decoy would break P1. The [model](../../docs/design/verification.md) fails with either. A gate that still hears takes the winner's notice, or its repeated claim. |
 | `no-second-tap` † | A relay is lost before it has used its grant, and then no successor comes, or none that hears a tap besides the gate. The client hears nothing until one does, not even a reset. | If the gate alone knew that the client had been answered, and were wiped, the other taps would pass the decoy. The model fails so. |
 | `late-owner` † | A relay has heard that its claim won, and the gate is wiped before any of its packets has passed. The flow then dies. | Only the gate knew that none had. The model fails if the relay lets the flow go on as plain. |
 | `reused-ports` | A new connection's SYN on the ports of a flow that is still owned is answered as the old socket would. Once that flow is over, at most two SYNs or 3 s are lost. | The censor can forge a SYN, so one alone must end nothing. |

@@ -2,7 +2,7 @@
 
 Subject: Tags and the handoff
 
-These are the details behind [docs/handoff.md](../../docs/handoff.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
+These are the details behind [docs/design/handoff.md](../../docs/design/handoff.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
 
 ## States
 
@@ -44,7 +44,7 @@ If the client may not know of the end, `Released` lasts 120 s, and until the flo
 
 | | Rule | Otherwise |
 |---|---|---|
-| 1 | Every tap of the route group stored the watch before the client's Finished passed, or a first try of it could have, and within 160 ms of the first. Silence is no answer: while a tap is silent, its group's flows stay plain, unless it is [left out](../../docs/silent-taps.md). A tap refuses the watch if the relay has another *roster*: a digest of the taps that it counts on, with their addresses, clients and leases. It covers the taps that share clients with this one, directly or through others. It also refuses a decoy that it does not list. | A route change lets the decoy through a tap that knows nothing. |
+| 1 | Every tap of the route group stored the watch before the client's Finished passed, or a first try of it could have, and within 160 ms of the first. Silence is no answer: while a tap is silent, its group's flows stay plain, unless it is [left out](../../docs/operate/silent-taps.md). A tap refuses the watch if the relay has another *roster*: a digest of the taps that it counts on, with their addresses, clients and leases. It covers the taps that share clients with this one, directly or through others. It also refuses a decoy that it does not list. | A route change lets the decoy through a tap that knows nothing. |
 | 2 | Exactly one tap saw the SYN-ACK. It is the gate. A tap that has started since the SYN cannot tell, and refuses. | No tap, or two, decide who is heard. |
 | 3 | Any other tap sends the decoy's packets to the gate, by way of the relay. If that has died, any other passes them to every tap. | The gate's count misses a packet. |
 
@@ -163,7 +163,7 @@ A gate that has lost sight of over three quarters of the shards, and hears none 
 
 ## When a tap is ready
 
-A tap catches up when it starts empty, when its `clients` change, and when it has its [lease](../../docs/silent-taps.md) back. It listens for 240 ms from when it first hears a peer, and waits until each one that it hears has told it its flows. A tap also tells it the expired entries of flows that were taken over in the last 270 s, since their decoys may still be trying. Those arrive as expired ones. The taps together
+A tap catches up when it starts empty, when its `clients` change, and when it has its [lease](../../docs/operate/silent-taps.md) back. It listens for 240 ms from when it first hears a peer, and waits until each one that it hears has told it its flows. A tap also tells it the expired entries of flows that were taken over in the last 270 s, since their decoys may still be trying. Those arrive as expired ones. The taps together
 have about 512 entries on their way to it at a time. A peer's word counts only if it has the same roster. Then it is ready as soon as one of these holds:
 
 | | Why that is enough |
@@ -174,7 +174,7 @@ have about 512 entries on their way to it at a time. A peer's word counts only i
 | It has only lost its lease, and every shard has told it, and none has restarted or left it out in the last 270 s | It has missed nothing. |
 | 270 s have passed since it heard all the shards, or all those taps | No flow was claimed without it since, and an owner ends a flow of over 140 s whose renewal a tap has missed. |
 
-It is a *first start* if the tap has no [record](../../docs/formats.md) of an earlier run, and no shard and no tap that shares its clients knows of service for them. Route groups that share no clients start apart.
+It is a *first start* if the tap has no [record](../../docs/reference/formats.md) of an earlier run, and no shard and no tap that shares its clients knows of service for them. Route groups that share no clients start apart.
 
 Until it is ready, a tap that started empty drops what the decoys in its fleet file or its record send, except on connections whose SYN-ACK it has seen and on flows for which it has an entry. So new connections work, and are taken over.
 Ports that are down stay down, for 30 s at most if a node is missing, and for good if it hears nobody. A tap that has only been given other clients holds nothing back.

@@ -34,7 +34,7 @@ It holds profiles as stored bytes, with zlib at level 0, and so knows nothing of
 ## Which recording
 
 With the same one in every link, all newcomers would repeat it. So relays cut up to 64 samples of each bundled site, and a link takes one by lot.
-[The table](../../docs/invitations.md#measured) shows that this is no worse than the starter on five sites of five, and far better on the two surveyed ones, probably since a visit there is one page, to which a remix adds nothing.
+[The table](../../docs/results.md#invitations) shows that this is no worse than the starter on five sites of five, and far better on the two surveyed ones, probably since a visit there is one page, to which a remix adds nothing.
 One link for all is worse everywhere ([bug 3660](../bugs/open/3660-one-link-repeats-one-visit.md)). `--for-many` therefore holds whole starters: 6,596 characters for three surveyed sites, and no QR code.
 A counted site's starter draws from all its files, so links hold that too.
 

@@ -2,7 +2,7 @@
 
 Subject: Testing
 
-[traffic.md](../../docs/traffic.md) says what the sites and users are. These are the distributions behind the figures of 0.5.0.
+[traffic.md](../../docs/reference/traffic.md) says what the sites and users are. These are the distributions behind the figures of 0.5.0.
 
 ## Decoys
 

@@ -2,7 +2,7 @@
 
 Subject: Faults and overload
 
-These add to [overload.md](../../docs/overload.md). [seats.md](seats.md) says why seats won.
+These add to [overload.md](../../docs/operate/overload.md). [seats.md](seats.md) says why seats won.
 
 ## The rule in 0.5.0
 
@@ -13,14 +13,14 @@ A shard's *pressure* is the worst of these:
 
 | | 0 at | 1 at |
 |---|---|---|
-| Its [lag](../../docs/relay.md) | 0 | 4 ms |
-| Its packets' queue on the [backplane](../../docs/backplane.md) | 0 | 20 ms |
+| Its [lag](../../docs/design/relay.md) | 0 | 4 ms |
+| Its packets' queue on the [backplane](../../docs/reference/backplane.md) | 0 | 20 ms |
 | `max_flows`, `max_megabytes` | 70% | 90% |
 
 It begins to ration when the pressure has been over 1 for 0.6 s. If that is from lag alone, everyone first gets a turn, until 10 s pass with no overload, and it rations only if the lag lasts 3 s more. From then on it varies the number of large seats to hold the mean at 0.55, or under 1 if there are no bursts. Near a full load the number changes slowly. Above 1 no further turn begins, and after 3 s of that, 1.6 cuts the newest turns short.
 It stops after 3 s with seats for all who ask. If even a turn now and then is too much, it takes no new user.
 
-Overload should add nothing to the load; the [known issues](../../docs/known-issues.md) list where it does. A relay that is short of time [keeps its flows](../../docs/relay.md), announces
+Overload should add nothing to the load; the [known issues](../../docs/known-issues.md) list where it does. A relay that is short of time [keeps its flows](../../docs/design/relay.md), announces
 none again, takes no other relay's, and repeats no datagram for loss. It serves its streams in turn with its packets, so its records do
 not fill with padding.
 

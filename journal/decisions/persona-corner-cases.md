@@ -2,7 +2,7 @@
 
 Subject: Looking like the decoy
 
-These are the details behind [docs/personas.md](../../docs/personas.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
+These are the details behind [docs/design/personas.md](../../docs/design/personas.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
 
 The built-in `libcurl` was captured on a host whose `openssl.cnf` prefers P-384. Its hello follows that file, so the lab captures its own at each start.
 

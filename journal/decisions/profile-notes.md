@@ -17,4 +17,4 @@ The options for profiles were weighed on paper.
 | A version 7 with proper fields | Clients of 0.5.0 refuse it, in a bundle and from a relay. |
 | Version 7 for the station, and version 5 for clients | No code goes. Stored profiles need the reader of notes. Starters and shares need the writer, byte for byte, since ids and the marks of opt-outs are their hashes. It adds a second layout, which a relay of 0.5.0 refuses during an upgrade. |
 
-So the notes are the format's way to add a field while users' clients lag behind, and [cover.md](../../docs/cover.md) describes them as such.
+So the notes are the format's way to add a field while users' clients lag behind, and [cover.md](../../docs/design/cover.md) describes them as such.

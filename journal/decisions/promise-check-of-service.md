@@ -5,7 +5,7 @@ Subject: Testing
 **Problem.** Testers (models) found bugs 900 to 993 in a release whose promise check had shown almost none of them. It sent only SOCKS streams to one name, its longest fault lasted 10 s, and it never looked at a node after the load.
 It also used a persona and tables that are not the shipped ones.
 
-**Choice.** Eight [further parts](../../docs/promises.md), beside the old ones. Those keep their seeds' streams and faults, so earlier failures can still be repeated.
+**Choice.** Eight [further parts](../../docs/design/promises.md), beside the old ones. Those keep their seeds' streams and faults, so earlier failures can still be repeated.
 
 | Question | Chosen | What lost, and why |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 Subject: Testing
 
-[promises.md](../../docs/promises.md) names the parts and cases. These are the exact conditions as of 0.5.0, against which a changed judge can be compared.
+[promises.md](../../docs/design/promises.md) names the parts and cases. These are the exact conditions as of 0.5.0, against which a changed judge can be compared.
 [promise-checker.md](promise-checker.md) tells how they came about, and [promise-check-of-service.md](promise-check-of-service.md) what has changed since.
 
 ## The parts
@@ -70,7 +70,7 @@ frames' source MAC address, which no relay's frame has.
 
 ## Breaks at a fence
 
-A [fenced tap](../../docs/silent-taps.md) breaks P3 and P4 by design. Such flows are printed as `P3 broken at a fence` and `P4 broken at a fence`, and count towards the failure rates. Only those that never went on, or did not finish, fail a check.
+A [fenced tap](../../docs/operate/silent-taps.md) breaks P3 and P4 by design. Such flows are printed as `P3 broken at a fence` and `P4 broken at a fence`, and count towards the failure rates. Only those that never went on, or did not finish, fail a check.
 A flow is put there only with all of this evidence. Otherwise it is `harmed` or a `broken_fallback`.
 
 - Only packets of its decoy were lost, and none was changed or added.
@@ -105,7 +105,7 @@ A packet may be overtaken by 1 ms, as a real server's are when two of its proces
 
 ## What is excused
 
-Each excuse is a clause of the [fault model](../../docs/fault-model.md) and needs the evidence given here. Those with a case have their count printed. None excuses a stream's bytes.
+Each excuse is a clause of the [fault model](../../docs/design/fault-model.md) and needs the evidence given here. Those with a case have their count printed. None excuses a stream's bytes.
 The model's other clauses excuse nothing here. A refused flow that lost a packet and still passes every test of `broken_fallback` keeps P4, and is only counted.
 
 | Clause | Case | Evidence required |
@@ -157,7 +157,7 @@ The same figures are printed for the crashes among overlapping faults. Here and 
 | A rolling upgrade and a new key harm no flow and no stream | `test_operations.py` |
 | A killed proxy is a reset, and the browser set-up leaks no name | `test_proxy.py` |
 
-The same judges check the [fleet's runs](../../docs/fleet.md).
+The same judges check the [fleet's runs](../../docs/operate/fleet.md).
 
 Some things are not checked from outside. That a fallback got the decoy's own answer is the proxy's word, though the wire shows that every byte came from the decoy. Forged and replayed backplane
 messages are left to `tests/wire` and `tests/tap`. That a wiped tap has caught up before it forwards is seen only in that no flow leaks there. Only relays' steady clocks are skewed: the taps read the kernel's own, and all share the time of day.

@@ -7,7 +7,7 @@ the first sign of the death (0.05 to 0.3 s), a greeting from another relay (thre
 A client whose route takes over `app` does these on its first flow. One in five has no such route, and needs new flows for each exchange.
 
 The figures are from the client's core in virtual time, with the lab's profiles, links and streams, and 200 clients that all lack `app`.
-[docs/promises.md](../../docs/promises.md#measured) has the lab's.
+[docs/design/promises.md](../../docs/results.md#the-promise-check) has the lab's.
 
 | Change, each on top of the last | p50 | p90 | Over 2 s |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 Subject: A relay's speed
 
-These are the details behind [docs/relay.md](../../docs/relay.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
+These are the details behind [docs/design/relay.md](../../docs/design/relay.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
 
 ## Shards
 
@@ -60,14 +60,14 @@ Without reports nothing moves: a site needs ordinary visitors whose two directio
 
 ## Admission
 
-A refused flow is a plain visit to the decoy. Limits on the whole relay are split evenly over its shards. [Seats](../../docs/overload.md) keep a shard from most of these refusals.
+A refused flow is a plain visit to the decoy. Limits on the whole relay are split evenly over its shards. [Seats](../../docs/operate/overload.md) keep a shard from most of these refusals.
 
 | When | The shard refuses |
 |---|---|
 | Late, or at 90% of `max_flows` or `max_megabytes`, unless it rations; then only at 6 ms of lag, or once chats alone fill it. Also while its packets queue for 40 ms; at 80% of its descriptors; at `max_tunnels`; draining; or with [no way out](#when-the-trouble-is-the-relays) | New tunnels, before any watch. Taps then choose other shards, unless the backplane is the cause |
 | The first row holds, and a flow names a tunnel that it does not know | Its streams. It is greeted and sent away, so that its client learns of the loss. While late or at 90%, it keeps one such tunnel for every 16 flows at most |
 | A source is over `new_tunnels_per_minute_per_source` | Its new tunnels |
-| It [rations](../../docs/overload.md) | Flows beyond a small seat, of tunnels whose turn it is not |
+| It [rations](../../docs/operate/overload.md) | Flows beyond a small seat, of tunnels whose turn it is not |
 | Late by 6 ms; or at 95% of `max_flows` or `max_megabytes` | Any tunnel's flows beyond a small seat |
 | At 90% of `max_megabytes` | Further streams of tunnels that have twelve |
 | Late by 7 ms; or at `max_flows` or `max_megabytes` | Every flow, though flows may always have a tenth of the memory. For memory, every new stream too |
@@ -121,7 +121,7 @@ IPv4 first, each 2 s after the last or as soon as one fails. All attempts go on 
 
 ### UDP
 
-Each of a user's [associations](../../docs/tunnel.md) gets a socket for each address family, on a random port that it keeps for all peers. The policy above judges every datagram.
+Each of a user's [associations](../../docs/reference/tunnel.md) gets a socket for each address family, on a random port that it keeps for all peers. The policy above judges every datagram.
 Only an address and port that the user has sent to in the last 5 minutes can answer. A name keeps the first permitted address that it had, IPv4 first, until it has been unused for as long.
 
 | Limit | |
@@ -142,7 +142,7 @@ Without one, after a failure or 2 s of silence, the shard connects to three list
 |---|---|---|
 | No decoy answers for 4 s | Goes to another relay if its dial fails or takes 2 s | Refused until a decoy or destination answers. `/health` says why |
 | The resolver answers for no decoy's name | To a name, goes to another relay, or [gets SOCKS 1](../bugs/fixed/0932-a-dead-resolver-refused-everything.md) | Taps prefer other relays. `/health` says why |
-| Behind a [NAT](../../docs/station.md) whose address is not named | Goes to another relay | Refused. `/health` says why |
+| Behind a [NAT](../../docs/operate/station.md) whose address is not named | Goes to another relay | Refused. `/health` says why |
 | Out of descriptors | SOCKS 1 | Refused from 80%. An eighth of the limit, 384 at most, is kept for orders, metrics and reloads |
 | No port left for one destination | SOCKS 1 | Taps prefer other relays |
 | No route to the address's family | SOCKS 1 | Taken |

@@ -170,5 +170,5 @@ between 0 and 4 in four runs.
 | 830413 | 0.4.0 | 3 | 28 | 22.9 | 2.92x | 2.41 |
 | | 0.5.0 | 1 | 34 | 32.3 | 1.75x | 1.94 |
 
-Whenever 0.5.0 missed the limits, here and in [the quiet runs](../../docs/performance.md#pages-for-each-relay-core), most of its refusals were `unknown_distance`: 324 to 991, where 0.4.0 had under 100.
+Whenever 0.5.0 missed the limits, here and in [the quiet runs](../../docs/results.md#pages-for-each-relay-core), most of its refusals were `unknown_distance`: 324 to 991, where 0.4.0 had under 100.
 The lab's links were then 33 ms late or more. One of the rig's link threads [had twice the others' work](../bugs/fixed/0800-one-link-thread-carried-a-relay.md).

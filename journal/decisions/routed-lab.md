@@ -36,5 +36,5 @@ The checker expects those hops even when a test sends all traffic around the rou
 | Cut off | 15.5 s | 17.4 s | 0 | 0 | Never left |
 | 250 ms slow | 14.9 s | 18.2 s | 0 | 0 | Never left |
 
-No page failed, and no decoy was heard on 1,071 handoffs. **Handoffs stop for as long as the fault lasts,** though the routers leave a dead tap within 0.4 s. A [warden](../../docs/warden.md#measured) cuts that to about 2 s.
+No page failed, and no decoy was heard on 1,071 handoffs. **Handoffs stop for as long as the fault lasts,** though the routers leave a dead tap within 0.4 s. A [warden](../../docs/results.md#a-lost-tap) cuts that to about 2 s.
 The first row's times are from the machine's busiest minute, in which the tap took 7 s to start and raise its ports. The other two tries had their routes back in under 3 s.

@@ -9,7 +9,7 @@ lasts 3.7 s. The targets were a median load within 2x direct and at most 2 wire 
 
 **Method.** The lab is too slow and too noisy to tune on. So the real client runs in virtual time against the stand-in of
 `src/rehearsal/world.cpp`, with learned profiles and the lab's laws for links and pages (`bench/pages_model`, `bench/model.py`). Figures
-marked *model* come from there; docs/client.md has the lab's. On the same 96 pages the model gave 2.35 s at 2.08 wire bytes and the lab
+marked *model* come from there; docs/use/client.md has the lab's. On the same 96 pages the model gave 2.35 s at 2.08 wire bytes and the lab
 2.61 s at 2.08; direct loads took 1.24 s and 1.65 s. So the model is trusted for bytes and for differences, not for the ratio to direct.
 
 "Bursts, strata and early data" describes the present design. The sections before it led to `2087eac`.
@@ -275,7 +275,7 @@ As a flat price on each flow it throttled stations whose visits are all small, s
 
 In the lab (seed 9141, 240 pages) that gave 1.63x at 2.02 on symmetric routes, 1.69x at 2.54 on mixed ones, 1.65x at 2.05 with a catalogue of 50 and 1.91x at 2.04 with GET-only decoys.
 The number of pages a core counts only within 2 wire bytes, so pages were then made 40% more patient, which the model puts at 12% more wait for 5% less wire. `--thrift 0.5` gives the earlier point for pages.
-docs/client.md has the lab's figures for the present default. Timed in turn with the release, that was [hardly quicker](../runs/first-version.md) at the median.
+docs/use/client.md has the lab's figures for the present default. Timed in turn with the release, that was [hardly quicker](../runs/first-version.md) at the median.
 
 **Fitting.** The guesses are named constants, about 60 of them. An evolution strategy moved them: each simulated user ran twice, with all constants 25% up or down at random and then the opposite. The loss was the logarithm of
 each page's time, a little of the time itself so that large pages are not given up, and 0.3 for each megabyte. The users loaded the lab's pages with connections closed or kept open, or replayed Chromium's and Firefox's traces

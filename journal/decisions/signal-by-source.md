@@ -3,7 +3,7 @@
 Subject: The classifier
 
 Removing [tells one at a time](tells.md) had reached its end: no feature carried the score. So each source got a measure of its own, and each design was
-compared with what it would replace. [docs/classifier.md](../../docs/classifier.md#measured) has the present figures.
+compared with what it would replace. [docs/design/classifier.md](../../docs/results.md#the-classifier) has the present figures.
 
 The state of a machine had moved one design by up to 16 points between runs. So designs are *arms*: bits of a visit's seed pick one for each flow, and all meet the same machine at the same time.
 Unless it says otherwise, a table is one run of `./run bench classifier --arms N` on three 8-core AMD EPYC virtual machines with 12 clients each. Scores are cross-validated by client, on about

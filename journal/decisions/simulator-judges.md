@@ -2,11 +2,11 @@
 
 Subject: Testing
 
-[verification.md](../../docs/verification.md) says how to run both. This is their fine print as of 0.5.0, against which a changed judge can be compared.
+[verification.md](../../docs/design/verification.md) says how to run both. This is their fine print as of 0.5.0, against which a changed judge can be compared.
 
 ## The model's assumptions
 
-`model/rules.pml` has 43 switches, at least one for each rule but F in [handoff.md](../../docs/handoff.md), and leaving out any one must fail the search.
+`model/rules.pml` has 43 switches, at least one for each rule but F in [handoff.md](../../docs/design/handoff.md), and leaving out any one must fail the search.
 The model has no clock, so it assumes what the leases are chosen to give:
 
 - No watch ends before the time for claims has. Rule 12's switch drops this assumption.
@@ -48,10 +48,10 @@ A grant that no tap heard used before its gate lost its memory, or as a lone tap
 
 | Flaw | |
 |---|---|
-| No decoy sends this | The [lab's tests](../../docs/promises.md), at the last tap, but for windows. Each decoy has its own TTL, and its own packets are held to the tests too. |
+| No decoy sends this | The [lab's tests](../../docs/design/promises.md), at the last tap, but for windows. Each decoy has its own TTL, and its own packets are held to the tests too. |
 | A gap | The relay's first packet starts past the decoy's last byte. |
 | A client waits after a successor's abort | Its challenge drew no reset. With `--lone` it is a stall with no cause. |
-| A refused flow gets no page | Or its client leaves it after 25 s of silence. The judge says if a [held watch](../../docs/fault-model.md) was why. |
+| A refused flow gets no page | Or its client leaves it after 25 s of silence. The judge says if a [held watch](../../docs/design/fault-model.md) was why. |
 
 ## Sweeps
 
@@ -68,7 +68,7 @@ A `brief` fault lasts 150 ms, a `long` one 6 s and an `endless` one 35 s. Four s
 
 ## What is counted apart
 
-Each count has the name of its clause in the [fault model](../../docs/fault-model.md). Streams are judged in every case. The clauses `all-forgot`, `outlived-entry`, `late-owner` and `held-watch` excuse nothing here.
+Each count has the name of its clause in the [fault model](../../docs/design/fault-model.md). Streams are judged in every case. The clauses `all-forgot`, `outlived-entry`, `late-owner` and `held-watch` excuse nothing here.
 
 | Clause | Evidence required |
 |---|---|

@@ -2,7 +2,7 @@
 
 Subject: Running a station
 
-[formats.md](../../docs/formats.md#state-and-switch) has the layouts. These rules say how the files are used after something has gone wrong. The [log of refusals](refusals.md) has since replaced `.opt-outs`.
+[formats.md](../../docs/reference/formats.md#state-and-switch) has the layouts. These rules say how the files are used after something has gone wrong. The [log of refusals](refusals.md) has since replaced `.opt-outs`.
 
 ## States that were given up
 

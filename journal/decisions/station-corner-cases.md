@@ -2,7 +2,7 @@
 
 Subject: Running a station
 
-These add to [station.md](../../docs/station.md) and [silent-taps.md](../../docs/silent-taps.md), as of 0.5.0.
+These add to [station.md](../../docs/operate/station.md) and [silent-taps.md](../../docs/operate/silent-taps.md), as of 0.5.0.
 
 ## Nodes and keys
 
@@ -36,9 +36,9 @@ unless either has [refused](refusals.md) it. Until then that relay gets no chang
 
 - A group here is all the taps that share clients, directly or through others. At most four of them are left out at once, and none of a group of over 64.
 - A fence stands for 270 s if over half of the taps have started empty, and a relay has restarted or has left this tap out.
-- A connection also counts as new if it has been silent since before the tap held leases or for over two minutes after its server closed it, has sent over 64 KiB both ways or 10 MiB one way by another link, does not go on at the very next byte after a pause of 17 s, or has [lost its note](../../docs/tap.md).
+- A connection also counts as new if it has been silent since before the tap held leases or for over two minutes after its server closed it, has sent over 64 KiB both ways or 10 MiB one way by another link, does not go on at the very next byte after a pause of 17 s, or has [lost its note](../../docs/design/tap.md).
 - A decoy or address that you list meanwhile serves that group only once the tap is back or removed. If all the group's other taps reboot meanwhile, that holds for every decoy.
-- Above about `max_flows` / 400 new flows a second, the other taps keep only [remnants](../../docs/tap.md) of older flows, which they cannot copy. A tap that returns after minutes then stays fenced until those are 270 s old.
+- Above about `max_flows` / 400 new flows a second, the other taps keep only [remnants](../../docs/design/tap.md) of older flows, which they cannot copy. A tap that returns after minutes then stays fenced until those are 270 s old.
 - A tap's pong gives a shard its *word* on the taps whose leases from it have run out. That holds for 0.8 s, and it gives them no lease meanwhile.
 - Nodes use the boot-time clock, which counts a suspension. A relay's may even stand still. **Never pause a tap's virtual machine together with its clock, or resume one from a snapshot:** it has no fence until a relay's next ping ([bug 651](../bugs/fixed/0651-clock-stands-still.md)).
 

@@ -6,7 +6,7 @@ Subject: Faults and overload
 
 A successor has a will of about 110 bytes and the gate's last headers, and must end each flow as its decoy would: before the client's
 retransmit timer fires in 99% of flows, and with a reset in at most 2%. The figures are the promise checker's.
-[promises.md](../../docs/promises.md) has the current ones.
+[promises.md](../../docs/design/promises.md) has the current ones.
 
 | Version | Faults | Flows | Client timed out first | Reset |
 |---|---|---|---|---|

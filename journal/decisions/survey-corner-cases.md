@@ -2,7 +2,7 @@
 
 Subject: Running a station
 
-These add to [decoys.md](../../docs/decoys.md), as of 0.5.0. A survey now [looks twice](second-look.md) before it unlists a site.
+These add to [decoys.md](../../docs/operate/decoys.md), as of 0.5.0. A survey now [looks twice](second-look.md) before it unlists a site.
 
 ## The census
 

@@ -34,7 +34,7 @@ What stays assumed is the samples, which the operator gives, that half of the vi
 
 ## The bed
 
-[traffic.md](../../docs/traffic.md#decoys) names its ten sites. They were chosen for their kinds, before any figure was taken, and nothing has been tuned on them. `httpd` and `sqlite` are kept out of all tuning.
+[traffic.md](../../docs/reference/traffic.md#decoys) names its ten sites. They were chosen for their kinds, before any figure was taken, and nothing has been tuned on them. `httpd` and `sqlite` are kept out of all tuning.
 It has no package mirror and no ordinary visitors yet. The survey listed all ten, three of them as BBR, and found `pictures` and `relief` by itself.
 
 | Site | Connections | Requests | KB down |

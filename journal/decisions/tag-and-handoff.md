@@ -6,7 +6,7 @@ Subject: Tags and the handoff
 
 A station has to find its users among 600,000 handshakes a second, take a live TLS 1.3 connection over on routes that are mostly
 asymmetric, and never let the decoy be heard afterwards. These choices were made from the published designs
-([docs/comparison.md](../../docs/comparison.md)) before any code, so the losers here have reasons and no numbers of ours.
+([docs/design/comparison.md](../../docs/design/comparison.md)) before any code, so the losers here have reasons and no numbers of ours.
 
 ## Where the tag goes
 

@@ -2,7 +2,7 @@
 
 Subject: Taps
 
-These are the details behind [docs/tap.md](../../docs/tap.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
+These are the details behind [docs/design/tap.md](../../docs/design/tap.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
 
 ## The verifier
 
@@ -21,7 +21,7 @@ tests give the checks what such a driver would report.
 | A card that | The tap | `--check` |
 |---|---|---|
 | Strips VLAN tags, or joins frames (LRO, hardware GRO; mlx5 and ixgbe then refuse XDP) | Turns that off before it attaches | Fails if it cannot be turned off |
-| Has a lower MTU on a link port than on the backplane | Raises it that far: to 3,400 at most, or 2,000 if the drivers differ. Linux counts MPLS labels, inner VLAN tags and a whole datagram of [joined packets](../../docs/backplane.md) against it. On a link with larger packets, set it 16 above theirs | Fails if the card allows less than 1,600 |
+| Has a lower MTU on a link port than on the backplane | Raises it that far: to 3,400 at most, or 2,000 if the drivers differ. Linux counts MPLS labels, inner VLAN tags and a whole datagram of [joined packets](../../docs/reference/backplane.md) against it. On a link with larger packets, set it 16 above theirs | Fails if the card allows less than 1,600 |
 | Takes a lower MTU with XDP than it reports (i40e, ice, igb and ixgbe 3,046; igc 1,500) | Raises a link port no further | Fails if a port is above that |
 | Has no native XDP | Cannot attach | Fails for a bridge, VLAN or the like; warns of a driver that is not known to have it |
 | Takes no redirected frames (mlx4, nfp, ixgbevf) | Would forward nothing | Fails |
@@ -47,7 +47,7 @@ A port that is renamed goes on working, and the daemon logs its new name. Correc
 | TCP without an entry | Forwarded. For a listed decoy, a SYN or SYN-ACK is remembered, and a hello with a 32-byte session id is copied to a checker. So are the pieces of one that is cut before the tag's end, which the checker joins. |
 | Watched flow, from the client | Forwarded, and copied to the relay. |
 | Watched flow, from the decoy | At the gate: counted, forwarded and copied. Elsewhere: sent to the gate. |
-| Owned flow, from the client | Sent to the owner, SYNs and ICMP errors too. For a busy shard, bare ACKs are [held until it collects them](../../docs/backplane.md). |
+| Owned flow, from the client | Sent to the owner, SYNs and ICMP errors too. For a busy shard, bare ACKs are [held until it collects them](../../docs/reference/backplane.md). |
 | Owned or closed flow, from the decoy | Dropped. Early new data goes to the owner; anything else is turned into a RST to the decoy. |
 | Expired flow, from the decoy's old socket | The entry lives again, as a closed one. That socket is known by its sequence numbers, even if it has [heard an upload](handoff-corner-cases.md#when-nobody-serves-a-flow), and once the flow is 270 s old also by the TCP timestamp that it echoes. |
 | Flow with only a [remnant](#memory-and-limits), from the decoy's old socket | Turned into a RST for the decoy. An ICMP error about that RST is dropped. |
@@ -126,7 +126,7 @@ A tap also passes over one that lists other taps than it does, or does not reach
 | A new daemon starts | It swaps its program in between two packets and keeps all state. If the state's layout, the tap's id or one of its ports has changed, it refuses and leaves the data path running. `--check` says so beforehand: drain the tap, stop it, and use `--detach`. |
 | The tap starts empty | It [catches up](handoff-corner-cases.md#when-a-tap-is-ready), in 240 ms, or in seconds if its group has had hundreds of thousands of flows in the last 270 s. Until then it drops what listed decoys send on older connections, leaves ports that are down down, and `/health` gives 503. |
 | Its `clients` change | It catches up again, and `/health` gives 503 meanwhile. It holds nothing back. |
-| Its [lease](../../docs/silent-taps.md) lapses | It drops what listed decoys send on connections that are new to it, and `/health` gives 503, until it has a lease and has caught up. |
+| Its [lease](../../docs/operate/silent-taps.md) lapses | It drops what listed decoys send on connections that are new to it, and `/health` gives 503, until it has a lease and has caught up. |
 | `draining`, or handoffs are stopped | It reports no tags and becomes no flow's gate. It still serves the flows that it has, and other gates' flows. |
 | `observe_only` | The same, though it counts tags. It silences other gates' flows if their route moves onto its link. |
 | A table or ring is full | The flow stays plain. No live entry is evicted. A fifth of the table is spare, for the flows that a tap is told of after it has started empty. |

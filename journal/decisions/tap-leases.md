@@ -43,7 +43,7 @@ One more rule is beyond a model of one flow: an entry of an earlier connection o
 
 ## What was built
 
-[silent-taps.md](../../docs/silent-taps.md) has the result. These parts go beyond the model, and rest on argument, unit tests and the simulator.
+[silent-taps.md](../../docs/operate/silent-taps.md) has the result. These parts go beyond the model, and rest on argument, unit tests and the simulator.
 
 | Choice | Why |
 |---|---|

@@ -2,7 +2,7 @@
 
 Subject: Looking like the decoy
 
-These are the details behind [docs/tcp.md](../../docs/tcp.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
+These are the details behind [docs/design/tcp.md](../../docs/design/tcp.md), as of version 0.5.0: corner cases, tuning constants and the reasons for small rules.
 
 ## Using it
 
@@ -75,7 +75,7 @@ A decoy with `tcp_mtu_probing=1` falls back to 1,024 bytes after 3 s of timeouts
 - Nagle's algorithm and `TCP_CORK`. The lab's servers use neither on TLS connections.
 - How long a card waits to merge segments, which is taken to be 50 µs unless a capture shows more. No physical card has been tried.
 - How Linux 6.1 cuts some bursts in the middle of a download.
-- IP fragments and TTLs, which are the [tap's](../../docs/tap.md) job. It joins fragments for the stack, and after the handoff forwards a packet whose TTL will run
+- IP fragments and TTLs, which are the [tap's](../../docs/design/tap.md) job. It joins fragments for the stack, and after the handoff forwards a packet whose TTL will run
   out before the decoy. Before it, data with a TTL below both 32 and the SYN's keeps the flow plain.
 
 ## Which sites it can pass for

@@ -3,7 +3,7 @@
 Subject: The classifier
 
 The method was to run `./run bench classifier --quick`, read its strongest single features, remove their causes, and run it again. The promise,
-at most 52%, is missed. [docs/classifier.md](../../docs/classifier.md) has the current figures, and [signal-by-source.md](signal-by-source.md) the work that followed this.
+at most 52%, is missed. [docs/design/classifier.md](../../docs/design/classifier.md) has the current figures, and [signal-by-source.md](signal-by-source.md) the work that followed this.
 
 Quick runs have 340 to 690 test flows, so each score is good to about 4 points, and the state of the machine moves it by more. "Shared" is a 32-core
 machine that was also building and testing; "idle" is a 32-core AMD EPYC virtual machine that ran nothing else. A run of the promise's size scores higher.

@@ -2,7 +2,7 @@
 
 Subject: Taps
 
-[warden.md](../../docs/warden.md) says what it does and has its figures. This file says why.
+[warden.md](../../docs/operate/warden.md) says what it does and has its figures. This file says why.
 
 ## Problem
 

@@ -4,7 +4,7 @@ Subject: Testing
 
 ## The promise check
 
-Seed 419263 ran whole, on the programs of d6bab5ed. [The manual](../../docs/promises.md#measured) has its counts. No second seed was run.
+Seed 419263 ran whole, on the programs of d6bab5ed. [The manual](../../docs/results.md#the-promise-check) has its counts. No second seed was run.
 
 | Cases | Cause |
 |---|---|

@@ -65,7 +65,7 @@ Three of the machines then ran the programs of 2087eac, with the same seed 69701
 | All three, by the full classifier (7,200 and 7,500 test flows) | 73.7% | 71.6% | | |
 
 **The profile matters more than the version.** On one machine, for 240 s each, 3274abf scored 66.1% with its profiles from decoys in service, and 83.0% with ones from a lab that had 40 ordinary clients and no users.
-The server's timing alone scored 61.3% and 71.2% (2,600 flows, good to two points), although the relay [follows the decoy](../../docs/relay.md).
+The server's timing alone scored 61.3% and 71.2% (2,600 flows, good to two points), although the relay [follows the decoy](../../docs/design/relay.md).
 
 ### By source
 

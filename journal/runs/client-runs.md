@@ -2,7 +2,7 @@
 
 Subject: The client and the tunnel
 
-These are the whole runs behind the figures in the [client's guide](../../docs/client.md#measured). [cost-of-fixes.md](cost-of-fixes.md) has the runs that failed.
+These are the whole runs behind the figures in the [client's guide](../../docs/results.md#the-client). [cost-of-fixes.md](cost-of-fixes.md) has the runs that failed.
 
 ## Version 0.3.0
 
@@ -69,7 +69,7 @@ In this run the links delivered up to 131 ms late at p99.
 
 The lab learns a catalogue's sites from 64 visits each. A profile of 900 visits takes 0.1 to 0.5 MB, so five of those would pass 1 MB.
 
-![Wait against cover for each bed](../../docs/frontier.png)
+![Wait against cover for each bed](../../docs/images/frontier.png)
 
 `./run bench pages --seed 2000 --visits 600 --beds symmetric mixed catalogue --frontier PLOT` draws this from 960 pages a point, each marked with its thrift. It runs the real client
 against a stand-in for the station in virtual time. That agrees with the lab on bytes, but its direct loads are about 0.4 s quicker, as are its others, so its ratios are higher. It also plays other browsers:

@@ -85,7 +85,7 @@ The probes found no difference by their test. But on a path that reorders, 54% o
 
 ## Pages on a shard
 
-[performance.md](../../docs/performance.md#pages-for-each-relay-core) has the last three pairs. These three ran at fe2da47b, before the rig's links were spread. Each cell has the pages carried a second, the median against direct, and the wire.
+[performance.md](../../docs/results.md#pages-for-each-relay-core) has the last three pairs. These three ran at fe2da47b, before the rig's links were spread. Each cell has the pages carried a second, the median against direct, and the wire.
 
 | Seed | 0.4.0, 20 offered | 0.4.0, 25 offered | This one, 30 offered | This one, 36 offered |
 |---|---|---|---|---|

@@ -39,7 +39,7 @@ Transfers do not differ beyond noise. An earlier comparison, of `98ba1f1`, showe
 **Against the first version it takes 1.18 to 1.48 times as long, at 0.47 to 0.61 times the wire.** The scheduler trades time for wire, and `--thrift` sets how much.
 
 About as many uploads fail in all three versions, and so do two pages on seed 602. That points to those users' routes, which this script does not set apart, but it was not traced.
-Relay time at this light load is no measure of a busy relay; docs/relay.md has that.
+Relay time at this light load is no measure of a busy relay; docs/design/relay.md has that.
 
 ## The first version and 0.5.0
 

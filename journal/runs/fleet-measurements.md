@@ -2,7 +2,7 @@
 
 Subject: Scale, and versions compared
 
-[fleet.md](../../docs/fleet.md) has the commands and the main figures, and [fleet-runs.md](fleet-runs.md) what each run taught.
+[fleet.md](../../docs/operate/fleet.md) has the commands and the main figures, and [fleet-runs.md](fleet-runs.md) what each run taught.
 
 ## Sizing for 3 million users
 
@@ -11,24 +11,24 @@ ordinary handshakes a second on 24 links. The most that has been carried with no
 
 | Resource | Measured | Simulated | Extrapolated to the design load |
 |---|---|---|---|
-| Tag checks | [One core](../../docs/performance.md); 24 links | 600,000 a second | One checker on each tap with AVX-512 IFMA, or three without; twice that during a key rotation |
-| Forwarding | [One tap](../../docs/tap.md); 1.45 cores for 25 pages a second in a fleet | | 7 cores for each link's refracted traffic, and 4 to 8 for the rest of its 40 Gbit/s |
-| Tap memory | [2.7 KB for each of `max_flows`](../../docs/tap.md) | | 3.5 GB. At 9,000 flows a second in each of 8 route groups, the default holds each flow for over two minutes |
-| Relay cores | [One shard alone](../../docs/relay.md); 11 to 16 pages a second for each in a fleet | | 190 to 280 full shards at that rate. Plan on 150 relays of three, which leaves room to lose a third |
-| Relay memory | [20,000 tunnels](../../docs/relay.md) | 2,000 tunnels on each of 150 | Under 1 GB on each relay |
+| Tag checks | [One core](../../docs/results.md); 24 links | 600,000 a second | One checker on each tap with AVX-512 IFMA, or three without; twice that during a key rotation |
+| Forwarding | [One tap](../../docs/design/tap.md); 1.45 cores for 25 pages a second in a fleet | | 7 cores for each link's refracted traffic, and 4 to 8 for the rest of its 40 Gbit/s |
+| Tap memory | [2.7 KB for each of `max_flows`](../../docs/design/tap.md) | | 3.5 GB. At 9,000 flows a second in each of 8 route groups, the default holds each flow for over two minutes |
+| Relay cores | [One shard alone](../../docs/design/relay.md); 11 to 16 pages a second for each in a fleet | | 190 to 280 full shards at that rate. Plan on 150 relays of three, which leaves room to lose a third |
+| Relay memory | [20,000 tunnels](../../docs/design/relay.md) | 2,000 tunnels on each of 150 | Under 1 GB on each relay |
 | Control traffic | 3 to 4% of the refracted bytes in a fleet, at 10 flows a page | 11 to 14 KB a flow | 3 to 4%; or 6 to 7% at the design's 24 flows a page |
 
 Every figure was taken on veth in virtual machines, with no network card.
 
-Give taps their `clients` prefixes. Notices cost 0.85 KB a flow for each tap of its route group, and each group [keeps to its own share](../../docs/tap.md) of the relays.
+Give taps their `clients` prefixes. Notices cost 0.85 KB a flow for each tap of its route group, and each group [keeps to its own share](../../docs/design/tap.md) of the relays.
 Nothing else grows faster than the load. A tap knows at most 4,096 peers, so ten times the relays fit only with two shards each.
 
 **Keep the backplane clear of queues.** A claim that waits for longer than the decoy's round trip loses its race, and a relay that is unheard for 60 ms
-loses its flows, unless its answers have [lately been as slow](../../docs/relay.md). Clients replace both kinds of flow, so a full backplane carries less than one that is nearly full: see the last rows below.
+loses its flows, unless its answers have [lately been as slow](../../docs/design/relay.md). Clients replace both kinds of flow, so a full backplane carries less than one that is nearly full: see the last rows below.
 
 ## On separate machines
 
-The judges are those of [`bench promises`](../../docs/promises.md), and a violation or an impossible packet fails the run. A load fails at its first error or after 60 s, and
+The judges are those of [`bench promises`](../../docs/design/promises.md), and a violation or an impossible packet fails the run. A load fails at its first error or after 60 s, and
 is then infinitely slow. Once a relay has crashed, it gets one more try.
 
 The network between machines may itself lose datagrams, so the link simulators number them and log each loss. An ordinary flow whose only flaw is
@@ -88,7 +88,7 @@ Three cases were of the kind that the design does not hide, and two flows missed
 | Another, one way | 2.4; 0.6 | 1.1 |
 | 2% loss and 4 ms at a tap; a relay paused for 0.5 s, and a tap's daemon for 1 s; a relay's and a tap's clocks moved by three hours | 2.2; 0.5 | 1.0 |
 
-A new stream worked within 1.2 s of a crash, at p99. A page that is loading from a relay when it dies fails; an idle user's next one [goes to another](../../docs/client.md). The figures here were taken with one more try for a failed page.
+A new stream worked within 1.2 s of a crash, at p99. A page that is loading from a relay when it dies fails; an idle user's next one [goes to another](../../docs/use/client.md). The figures here were taken with one more try for a failed page.
 A relay that comes back empty fills only as users open new tunnels.
 
 The same faults hit **2 taps and 3 relays at 27 pages a second**, `--seed 10` at 3274abf, where one relay is a third and every route crosses both taps. There was no violation and no impossible packet in 3,209 handoffs and

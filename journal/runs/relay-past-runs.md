@@ -2,7 +2,7 @@
 
 Subject: A relay's speed
 
-The method of `./run bench relay`, and its runs before version 0.5.0. [docs/relay.md](../../docs/relay.md#measured) has the figures that stand.
+The method of `./run bench relay`, and its runs before version 0.5.0. [docs/design/relay.md](../../docs/results.md#a-relay) has the figures that stand.
 
 ## Measured
 

@@ -8,12 +8,12 @@ The [changelog](../../CHANGELOG.md) has the upgrade steps and the changes that m
 
 ### For users
 
-- A crowded station lets everyone's messages pass, and pages [take turns](../../docs/overload.md#seats). The client then says `pages wait`, and for how long.
-- There are [clients for Windows and for arm64 Linux](../../docs/devices.md), from `./run package --all`. They have run only under Wine and QEMU. With no argument, a client uses the bundle in its program's folder.
-- The proxy carries UDP, by SOCKS5's UDP ASSOCIATE, so [calls](../../docs/client.md#calls-and-other-udp) work in programs that use it. **A call costs gigabytes an hour.** QUIC is refused.
+- A crowded station lets everyone's messages pass, and pages [take turns](../../docs/operate/overload.md#seats). The client then says `pages wait`, and for how long.
+- There are [clients for Windows and for arm64 Linux](../../docs/use/devices.md), from `./run package --all`. They have run only under Wine and QEMU. With no argument, a client uses the bundle in its program's folder.
+- The proxy carries UDP, by SOCKS5's UDP ASSOCIATE, so [calls](../../docs/use/client.md#calls-and-other-udp) work in programs that use it. **A call costs gigabytes an hour.** QUIC is refused.
   A relay sends users' UDP under its egress policy, so its operator should review `egress.closed_ports`, `egress.allow` and the firewall.
-- On Linux, `sudo refract-device up BUNDLE` sends [the whole device](../../docs/whole-device.md) through the tunnel: TCP, UDP and names. Nothing else leaves until `refract-device down`, even if the client dies. An app can also hand the client a TUN device.
-- `--direct` and `--direct-file` name sites and prefixes that are reached [outside the tunnel](../../docs/whole-device.md#direct-sites). There are none by default.
+- On Linux, `sudo refract-device up BUNDLE` sends [the whole device](../../docs/use/whole-device.md) through the tunnel: TCP, UDP and names. Nothing else leaves until `refract-device down`, even if the client dies. An app can also hand the client a TUN device.
+- `--direct` and `--direct-file` name sites and prefixes that are reached [outside the tunnel](../../docs/use/whole-device.md#direct-sites). There are none by default.
 - A client that starts while its network is down no longer stays slow once that is back.
 - A typical page loads about a tenth sooner, for 2 to 5% more data. The slowest tenth of pages take up to a fifth longer.
 - Where a station lists ten or more light sites, uploads, chats and idling cost far less: the client keeps more kinds of them in use.
@@ -21,7 +21,7 @@ The [changelog](../../CHANGELOG.md) has the upgrade steps and the changes that m
 - The `http://` proxy keeps its connection for further requests, and passes heads of up to 300 KB.
 - A flow's first request carries up to a few hundred bytes of the tunnel, if the site's cookies have over 150. So streams open sooner, and work even if each visit has only one request.
 - `refract-browser` starts Chromium or Firefox with the settings that do not leak.
-- A client fetches a [share](../../docs/cover.md#shares) of some 70 KB, in place of a whole profile of up to megabytes, and exchanges it as it plays.
+- A client fetches a [share](../../docs/design/cover.md#shares) of some 70 KB, in place of a whole profile of up to megabytes, and exchanges it as it plays.
 - The client's log gives the price of a costly upload after its first 5 MB of data.
 - The client works on a network with only IPv6 and NAT64.
 - The client has two new states. `station busy or away` replaces `no station on this network` where a relay has answered on that network before, and `slow network` replaces it where handshakes outlast the station's patience.
@@ -31,7 +31,7 @@ The [changelog](../../CHANGELOG.md) has the upgrade steps and the changes that m
 - Users whose handshakes take 4 to 25 s, as behind a full queue or an MTU black hole, are served once the relays and all taps of their route group are upgraded. So is a lone user who is over a second away.
 - Many uploads at once no longer make the client refuse new streams, and in an outage a new stream waits its 45 s even if bytes are waiting.
 - In `no room` a stream that was accepted is held, not reset. It trickles, at the price of one visit every 10 s (more with over 64 streams), until a decoy has room or its program closes it.
-- **Idling and small talk have a budget of 100 MB an hour** ([limits](../../docs/client.md#what-it-spends)). With no light decoy a chat cost up to 2,400. Such users' lines and pushes now wait, up to tens of seconds; `--idle-budget 5000` lifts that. If the lightest visits are over 250 KB, it costs more.
+- **Idling and small talk have a budget of 100 MB an hour** ([limits](../../docs/use/client.md#what-it-spends)). With no light decoy a chat cost up to 2,400. Such users' lines and pushes now wait, up to tens of seconds; `--idle-budget 5000` lifts that. If the lightest visits are over 250 KB, it costs more.
 - On a slow link, fewer stale bytes precede the answer to a seek in a video. Files that a program fetches one after another, as apt does, come over twice as fast.
 - A censor who throttles one decoy no longer slows downloads far more than one who blocks it.
 - A new client no longer takes its first small pages for a chat, which made each wait up to 3 s.
@@ -47,21 +47,21 @@ The [changelog](../../CHANGELOG.md) has the upgrade steps and the changes that m
 
 ### For operators
 
-- `decoy survey --consent` learns the POSTs and uploads of a site [whose owner has agreed](../../docs/decoys.md#a-site-that-has-consented).
+- `decoy survey --consent` learns the POSTs and uploads of a site [whose owner has agreed](../../docs/operate/decoys.md#a-site-that-has-consented).
 - A survey or `profile probe` no longer hangs at a site with an event stream. A survey unlists a site even while a node is down.
 - The learner no longer takes some finished visits for abandoned ones, which then idled for seconds. Learn profiles again that came from a capture at the server alone.
-- `refractctl decoy cost` says [what the listed decoys cost a user](../../docs/decoys.md#what-the-mix-costs), and which kind of site they lack.
-- `refract-tap --census`, on a tap or a mirror port, and `refractctl decoy candidates` [find the sites](../../docs/decoys.md#find-candidates) that are worth a survey.
+- `refractctl decoy cost` says [what the listed decoys cost a user](../../docs/operate/decoys.md#what-the-mix-costs), and which kind of site they lack.
+- `refract-tap --census`, on a tap or a mirror port, and `refractctl decoy candidates` [find the sites](../../docs/operate/decoys.md#find-candidates) that are worth a survey.
 - `refract-client --most-busy 0.3` is for people at high risk: it makes visits harder to tell, and pages slower.
-- `refractctl decoy record` [keeps recording](../../docs/decoys.md#keep-it-fresh) surveyed sites, and `decoy add-batch` takes your own recordings. Users play each new one once, with no new bundle. A profile of 128 visits or more takes about twice the memory on a relay.
+- `refractctl decoy record` [keeps recording](../../docs/operate/decoys.md#keep-it-fresh) surveyed sites, and `decoy add-batch` takes your own recordings. Users play each new one once, with no new bundle. A profile of 128 visits or more takes about twice the memory on a relay.
 - The packaged relay spends a quarter less time in its own code. It takes 128 MB for each shard at its start, or an eighth of `max_megabytes` if that is less.
-- With a spare relay on each machine, `refractctl relay swap` [upgrades it](../../docs/station.md#upgrade) without waiting for streams to end.
+- With a spare relay on each machine, `refractctl relay swap` [upgrades it](../../docs/operate/station.md#upgrade) without waiting for streams to end.
 - The metric `refract_relay_bound_tunnels` is gone, and `drain` waits for no idle tunnel.
 - A site that sets no cookie can be a decoy, with the default persona. With `libcurl`, whose requests are short, it needs 114 bytes of cookies, where it needed 222.
 - **A group of three taps or more outlives one that is dead, slow or cut off.** Handoffs go on after 2 s, once all nodes are upgraded and you have run `refractctl tap confirm NAME --not-in-series`.
   [The price](../decisions/no-leases.md): connections to listed decoys stall if their route moves onto that tap. Without the statement nothing changes. `status` ends with the rule that holds for each tap.
 - **A tap that you add only observes until you state that the carrier filters forged sources.** Add `--source-filter` to `tap add` in your scripts, or run `tap confirm NAME --source-filter`. Taps that are listed already stay in service.
-- A full relay or backplane now [rations pages](../../docs/overload.md#seats) in place of refusing users and flows. Watch `refract_relay_tunnels_in_line`.
+- A full relay or backplane now [rations pages](../../docs/operate/overload.md#seats) in place of refusing users and flows. Watch `refract_relay_tunnels_in_line`.
   Control messages carry DSCP 46: have the backplane send that first, but only once all relays are upgraded. With few users, only the first eight shards of a route group get any.
 - The tap starts on Linux 6.18, 6.19 and 7.0, which refused its programs. `refract-tap --check` loads them.
 - A relay whose uplink or resolver is dead sends its users to other relays, and `status` says so.

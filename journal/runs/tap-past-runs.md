@@ -2,7 +2,7 @@
 
 Subject: Taps
 
-The method of `./run bench tap`, and its runs before version 0.5.0. [docs/tap.md](../../docs/tap.md#measured) has the figures that stand.
+The method of `./run bench tap`, and its runs before version 0.5.0. [docs/design/tap.md](../../docs/results.md#a-tap) has the figures that stand.
 
 ## Trace replay
 

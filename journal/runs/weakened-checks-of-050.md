@@ -34,7 +34,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 | B9 | Tests of the client left the default cookies and budget | Unchanged. By reading, the sites with no cookie are in tests of having no room upward, and other tests cover the default budget |
 | B10 | Two tests of admission were deleted | They were back before the release, one as bug 762's |
 | B11 | A reader that never reads need not get its error unread | Stays: a reset must follow the bytes before it |
-| B12 | Three benchmarks became easier | Each says so. The default persona [has a new score](../../docs/classifier.md#measured) |
+| B12 | Three benchmarks became easier | Each says so. The default persona [has a new score](../../docs/results.md#the-classifier) |
 | B13 | Tests were deleted or eased | Each was replaced, or strict again, before the release |
 
 ## Checks that could not fail
@@ -67,7 +67,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 | | What | Outcome |
 |---|---|---|
 | E1 | Five violations in the simulator | Bugs 1420 to 1422 |
-| E2 | A lost stream, an unanswered flow, an odd window and a lost ordinary packet | Bugs 1365, 1430, 1426 and 1427. [promises.md](../../docs/promises.md#measured) has all three seeds |
+| E2 | A lost stream, an unanswered flow, an odd window and a lost ordinary packet | Bugs 1365, 1430, 1426 and 1427. [promises.md](../../docs/results.md#the-promise-check) has all three seeds |
 | E3 | A gap, and two packets of a deposed relay | The gap is likely bug 1427. The packets are bug 1429, which did not repeat |
 | E4 | Odd packets under drifting clocks | Bug 1423 |
 | E5 | Late handoffs after an outage, and other oddities of a tester's record | Bugs 1433 and, by reading, 407. The wait of 66 s fits bug 1523, and the ten failed runs of `relay swap` bug 1155. Neither is proved |

@@ -53,7 +53,7 @@ class History {
   std::map<int64_t, std::string> pieces_;
 };
 
-// The facts about one connection. docs/promises.md says what each means.
+// The facts about one connection. docs/design/promises.md says what each means.
 class Flow {
  public:
   explicit Flow(const Packet& syn);

@@ -1,4 +1,4 @@
-"""Scores any two classes of a capture from features that it keeps: see docs/classifier.md."""
+"""Scores any two classes of a capture from features that it keeps: see docs/design/classifier.md."""
 
 import argparse
 import hashlib

@@ -1,4 +1,4 @@
-"""Tells drawn visits from real ones by record lengths, with no lab: see docs/classifier.md."""
+"""Tells drawn visits from real ones by record lengths, with no lab: see docs/design/classifier.md."""
 
 import argparse
 import re

@@ -1,7 +1,7 @@
 """Scores a capture with classifiers like those that published systems were judged by.
 
 They see far less than ours, and never replace it. Their features follow short descriptions of the
-papers, so they only approximate the originals. See docs/classifier.md.
+papers, so they only approximate the originals. See docs/design/classifier.md.
 """
 
 import argparse

@@ -33,7 +33,7 @@ struct Config {
   std::vector<RouteSpec> routes;
 };
 
-// Reads the format of docs/lab.md. `port_index` turns a port's name into its number.
+// Reads the format of docs/reference/lab.md. `port_index` turns a port's name into its number.
 Config parse_config(const nlohmann::json& json,
                     const std::function<int(const std::string&)>& port_index);
 

@@ -1,1 +1,1 @@
-"""The independent check of the promises. See docs/promises.md."""
+"""The independent check of the promises. See docs/design/promises.md."""

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Any
 
-# Each way in which a promise can be broken. docs/promises.md says how each is told.
+# Each way in which a promise can be broken. docs/design/promises.md says how each is told.
 VIOLATIONS = {
     "leak": "P1: flows with a decoy packet after the handoff",
     "gap": "P1: handoffs with a gap in the sequence",

@@ -8,7 +8,7 @@
 
 namespace refract::web {
 
-// An ordinary visit, as docs/traffic.md lists them. Throws Error for an unknown decoy.
+// An ordinary visit, as docs/reference/traffic.md lists them. Throws Error for an unknown decoy.
 // A catalogue's site is named as "s0051-1.news": a number, its content, and its kind.
 Plan draw_visit(std::string_view site, bool get_only, Dice& dice);
 

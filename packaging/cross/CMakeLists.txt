@@ -3,9 +3,9 @@
 add_custom_target(archived)
 add_dependencies(archived refract-client)
 install(PROGRAMS $<TARGET_FILE:refract-client> DESTINATION . COMPONENT archive)
-install(FILES ../../docs/client.md ../../docs/invitations.md ../../docs/local-page.md
-              ../../docs/devices.md ../../docs/threat-model.md
-              ../../docs/whole-device.md ../../CHANGELOG.md
+install(FILES ../../docs/use/client.md ../../docs/use/invitations.md ../../docs/use/local-page.md
+              ../../docs/use/devices.md ../../docs/design/threat-model.md
+              ../../docs/use/whole-device.md ../../CHANGELOG.md
         DESTINATION docs COMPONENT archive)
 install(FILES ../../LICENSE DESTINATION licences RENAME refract-client COMPONENT archive)
 foreach(package libabsl-dev libasio-dev libbrotli-dev libcli11-dev libfmt-dev libnghttp2-dev

@@ -7,7 +7,7 @@
 
 namespace refract::sim {
 
-// The carrier's hook for one route group. It keeps the rules of docs/warden.md, agrees to drains,
+// The carrier's hook for one route group. It keeps the rules of docs/operate/warden.md, agrees to drains,
 // and is as slow as the router.
 class Hook {
  public:

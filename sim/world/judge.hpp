@@ -182,7 +182,7 @@ struct Connection {
 };
 
 // Holds every run to the promises P1 to P4. What it counts apart is named by its clause in
-// docs/fault-model.md.
+// docs/design/fault-model.md.
 class Judge {
  public:
   Judge(Timeline& timeline, Report& report, const Scenario& scenario)

@@ -6,7 +6,7 @@
 
 namespace refract::sim {
 
-// As docs/station.md asks, routes leave a tap before it loses their clients, and return only once
+// As docs/operate/station.md asks, routes leave a tap before it loses their clients, and return only once
 // it is ready. They stay on one that observes.
 void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const Then& then) {
   config::Tap edited = world_.station.fleet.taps[tap];

@@ -1,7 +1,7 @@
 #pragma once
 
 // How often each size of TLS record came from the listed decoys, over many visitors' connections.
-// It has no client, time or single connection. docs/formats.md describes the file.
+// It has no client, time or single connection. docs/reference/formats.md describes the file.
 
 #include <map>
 

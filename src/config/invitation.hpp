@@ -2,7 +2,7 @@
 
 // An invitation is a bundle that is small enough for a message or a QR code: a `refract://` link.
 // It names a few decoys, by which the client reaches a relay and fetches the whole bundle.
-// docs/formats.md has the layout.
+// docs/reference/formats.md has the layout.
 
 #include "config/bundle.hpp"
 

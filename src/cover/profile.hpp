@@ -190,7 +190,7 @@ struct UpdateGaps {
   bool operator==(const UpdateGaps&) const = default;
 };
 
-// How a decoy's visitors behave, and how its TCP does. docs/cover.md has the stored format.
+// How a decoy's visitors behave, and how its TCP does. docs/design/cover.md has the stored format.
 struct Profile {
   static constexpr uint8_t kOldestVersion = 4;
   // The first that stores `limits`.

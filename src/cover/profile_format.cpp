@@ -1,4 +1,4 @@
-// The stored form of a profile. docs/cover.md has the layout and the limits.
+// The stored form of a profile. docs/design/cover.md has the layout and the limits.
 
 #include <zlib.h>
 

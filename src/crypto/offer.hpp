@@ -1,7 +1,7 @@
 #pragma once
 
 // The offer: cookie characters chosen so that the low six bits of their ciphertext spell a message
-// for the relay. docs/formats.md has the layout.
+// for the relay. docs/reference/formats.md has the layout.
 
 #include <optional>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The 64 bytes of a ClientHello, random and then session id, that only a station can tell from
-// noise. docs/formats.md has the layout.
+// noise. docs/reference/formats.md has the layout.
 
 #include <memory>
 #include <optional>

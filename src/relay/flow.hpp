@@ -20,7 +20,7 @@ inline bool is_usual(const backplane::Header& header) {
   return header.kind == backplane::Kind::kDiverted && header.number == backplane::kNoDoubt;
 }
 
-// One entry of a shard's table. docs/handoff.md has the diagram of its states.
+// One entry of a shard's table. docs/design/handoff.md has the diagram of its states.
 class alignas(kCacheLine) Flow final : private Timed {
  public:
   class Table {

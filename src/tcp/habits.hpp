@@ -14,7 +14,7 @@ inline constexpr int kPacketTrailer = 320;
 
 inline constexpr std::array kReadShares{0.0, 0.1, 0.3, 0.5, 0.7, 0.9, 0.97, 0.99, 1.0};
 
-// The version whose TCP the decoy's is most like. docs/tcp.md lists what differs.
+// The version whose TCP the decoy's is most like. docs/design/tcp.md lists what differs.
 enum class Kernel : uint8_t { kLinux6_18, kLinux6_12, kLinux6_1 };
 
 // Its congestion control. BBR keeps its own pace, or leaves that to the queue `fq`.

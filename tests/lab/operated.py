@@ -1,4 +1,4 @@
-"""A lab's hosts as docs/station.md sets a station up: with a folder for each node."""
+"""A lab's hosts as docs/operate/station.md sets a station up: with a folder for each node."""
 
 import json
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""The client inside C and Go programs, which are built outside the checkout as docs/library.md
+"""The client inside C and Go programs, which are built outside the checkout as docs/reference/library.md
 says. They use the packages, or the installation that REFRACT_PREFIX names."""
 
 import ctypes

@@ -1,4 +1,4 @@
-"""A station as docs/station.md has it: from the packages, with a folder for each node."""
+"""A station as docs/operate/station.md has it: from the packages, with a folder for each node."""
 
 import fcntl
 import json

@@ -53,7 +53,7 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 
 ### Still weakened
 
-- The model assumes `WATCH_SPREAD`, and that a wiped tap passes nothing ([verification](../../../docs/verification.md#the-model)). A flaw in a handoff through a tap that is catching up can pass it.
+- The model assumes `WATCH_SPREAD`, and that a wiped tap passes nothing ([verification](../../../docs/design/verification.md#the-model)). A flaw in a handoff through a tap that is catching up can pass it.
 - The simulator's losses of carrier last 3 to 12 s, so a gap at a brief one can pass there. Only the part `links` has those.
 - The simulator counts a fault that it skipped because another was under way, so its count of faults is too high.
 - Under faults a stream may be dialled twice, and until it has brought a byte the failure of any relay that dialled excuses it. A needless move can pass.

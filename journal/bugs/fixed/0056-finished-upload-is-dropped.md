@@ -8,7 +8,7 @@
 for 45 s, though it only lacked credit. The relay dropped one without flows after 150 s, though it was still writing to the destination.
 Bugs 12, 55, 57, 62, 63, 70, 71 and 96 have the same root.
 
-**Fix.** One rule for both ends, `tunnel::StreamEnd`; docs/tunnel.md states it. A tunnel keeps a stream until its bytes have arrived and both ends know how it ended.
+**Fix.** One rule for both ends, `tunnel::StreamEnd`; docs/reference/tunnel.md states it. A tunnel keeps a stream until its bytes have arrived and both ends know how it ended.
 The client gives up such a tunnel only if the relay is silent, or if what could be sent finds no room. The relay keeps one while a stream delivers.
 
 The ends need to tell each other more than before. Version 0.3.0 breaks a tunnel on an unknown frame, and a relay reads only 50 control messages a second. But it ignores the

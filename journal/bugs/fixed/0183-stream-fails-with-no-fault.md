@@ -10,7 +10,7 @@ In seven steps 52 streams failed, all alike: `tunnel lost`, after exactly 10 s, 
 as in the first report. No stream failed that had a tunnel.
 
 **Cause.** A shard that waits 4 ms for its core is late, and takes no new tunnels until 5 s after that has ended. It says so in its pings, so taps send it no new user, and it counts no refusal.
-That is what [relay.md](../../../docs/relay.md#admission) promises, and so is the error after 10 s. The rig was wrong: it means users to have their tunnels before the step, and only slept for that.
+That is what [relay.md](../../../docs/design/relay.md#admission) promises, and so is the error after 10 s. The rig was wrong: it means users to have their tunnels before the step, and only slept for that.
 
 **Wrong guesses.** The new ends of streams and the wait for a confirmation had no part in it. The rig does keep to the cores that it is given: its relay takes the last of them.
 

@@ -9,7 +9,7 @@ refracted, and 7 to 16 ms if not. `decoy add` also took a profile that the learn
 and small answers leave nothing to pace.
 
 **Fix.** A site is listed only on evidence. `io::try_loss` gets it from the handshake alone: an MSS of 48 makes the certificate fill two windows, a late ACK makes any site far, and a reported loss shows
-the sender's share and pace ([tcp.md](../../../docs/tcp.md#which-sites-it-can-pass-for)). The learner's verdict and the probe's go into the profile, and no way of listing takes a new profile without both.
+the sender's share and pace ([tcp.md](../../../docs/design/tcp.md#which-sites-it-can-pass-for)). The learner's verdict and the probe's go into the profile, and no way of listing takes a new profile without both.
 
 The lab's eight kinds of site, eight checks at a time, on four cores of a machine with a load of 32 on 32:
 

@@ -13,7 +13,7 @@
 | Answers that know nothing end a watch | 10 s if every tap was asked, since none was then the gate or can become it. Otherwise 26 s: the one that is not heard may be the gate, and grant a claim until then. |
 | A closed flow can be news to a tap that went away then | 26 s |
 
-**Fix.** After its 4 s a relay waits on until 25 s after the SYN, if the handshake is merely slow: [handoff.md](../../../docs/handoff.md#slow-handshakes) has the conditions. A client gives a handshake up after 30 s of silence.
+**Fix.** After its 4 s a relay waits on until 25 s after the SYN, if the handshake is merely slow: [handoff.md](../../../docs/design/handoff.md#slow-handshakes) has the conditions. A client gives a handshake up after 30 s of silence.
 
 | In the lab | Transfers that arrived | They took | A direct one |
 |---|---|---|---|

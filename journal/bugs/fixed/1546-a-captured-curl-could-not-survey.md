@@ -2,7 +2,7 @@
 
 **Found by** a model that compared the documents with the code.
 
-**How it showed.** After the two commands of [personas.md](../../../docs/personas.md#capture-one), `decoy survey` refused to start.
+**How it showed.** After the two commands of [personas.md](../../../docs/design/personas.md#capture-one), `decoy survey` refused to start.
 
 **Cause.** A survey chooses its program by the persona's name. It knew curl only as `libcurl`, and the guide calls it `curl`.
 

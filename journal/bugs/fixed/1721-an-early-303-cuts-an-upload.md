@@ -16,6 +16,6 @@ To hold those too would hang a program that sends until it is refused, as in bug
 
 **Tests.** `Forwarder.NorARedirectionToItsResult`, `.NorALastingRedirection` and `test_a_redirection_ends_though_its_program_has_given_the_upload_up`. What is left fails as expected in `Forwarder.NorOneThatAsksForTheRequestAgain`.
 
-**The fix for 301 is undone,** since it [hung curl](../fixed/2200-an-early-301-hung-curl.md). `Forwarder.NorALastingRedirection` is the expected failure again.
+**The fix for 301 is undone,** since it [hung curl](2200-an-early-301-hung-curl.md). `Forwarder.NorALastingRedirection` is the expected failure again.
 
 **Fixed** for every redirection. [The answer is now copied](../../decisions/http-answers-are-copied.md), and a 301, 307 or 308 waits while the tunnel keeps up with the upload. A faster upload is still cut by those, which is part of [bug 1725](../open/1725-the-held-byte-hangs-a-program.md). Test: `Forwarder.NorARedirection`.

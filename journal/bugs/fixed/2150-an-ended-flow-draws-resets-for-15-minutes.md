@@ -1,6 +1,6 @@
 # Bug 2150: an ACK to an ended flow draws a reset for 15 minutes
 
-**Found by** a developer (a model), as what remains of [bug 2022](../fixed/2022-a-syn-from-a-decoy-draws-a-reset.md).
+**Found by** a developer (a model), as what remains of [bug 2022](2022-a-syn-from-a-decoy-draws-a-reset.md).
 
 **How it shows.** In whole-device mode, an ACK with the addresses and ports of an ended flow draws a reset for 15 minutes. By its defaults, Linux's stateful firewall forgets a flow 10 s after a reset, or 2 minutes after a close.
 That shows the mode to whoever saw the flow and can send to the machine, or tries every local port from a decoy's address.

@@ -4,7 +4,7 @@
 
 **Cause.** A tap that started empty waited for no silent relay, and for a silent tap only 5 or 30 s. Custody was meant to cover dead relays, but took up to 10 s to find a flow.
 
-**Fix.** A tap is ready on answers: from a ready tap that covers its clients, or from every node. Otherwise it waits 270 s ([the rule](../../../docs/handoff.md#when-a-tap-is-ready)). A relay that has just restarted has lost its flows, so it says
+**Fix.** A tap is ready on answers: from a ready tap that covers its clients, or from every node. Otherwise it waits 270 s ([the rule](../../../docs/design/handoff.md#when-a-tap-is-ready)). A relay that has just restarted has lost its flows, so it says
 so in its pings and counts as missing. Custody is deleted. While it waits, the tap passes and takes over every connection whose SYN-ACK it has seen, and raises its ports after 30 s at most.
 
 Wrong turns:

@@ -8,7 +8,7 @@
 
 **Why no full fix is possible.** A tap that has not caught up gets a decoy's packet from the middle of a connection. Ordinary or owned, the packet is the same: to pass it risks P1, and to drop it P3. The design chooses P1,
 and keeps ports that are down down so that the carrier routes around. A bypass switch for the loss of power is bug 10. `--check` names the cards' limits.
-A [warden](../../../docs/warden.md) keeps the link closed until its tap has caught up, so the second loss remains only when another link of the group is missing too.
+A [warden](../../../docs/operate/warden.md) keeps the link closed until its tap has caught up, so the second loss remains only when another link of the group is missing too.
 
 ## A durable watch, which lost
 

@@ -2,7 +2,7 @@
 
 **Found** by a model that read the design.
 
-**Showed** in no run before the test below. The [threat model](../../../docs/threat-model.md) lists the gaps: a successor ignores odd records, fragments go unanswered while a tap's daemon is down, the timing of forged TLS 1.2 handshakes was never compared, and decoys may have another kernel.
+**Showed** in no run before the test below. The [threat model](../../../docs/design/threat-model.md) lists the gaps: a successor ignores odd records, fragments go unanswered while a tap's daemon is down, the timing of forged TLS 1.2 handshakes was never compared, and decoys may have another kernel.
 
 **Cause.** The relay imitates a finite list of behaviours. A successor has neither the client's keys nor its record boundaries, and only counts bytes.
 

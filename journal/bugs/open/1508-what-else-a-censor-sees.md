@@ -4,6 +4,6 @@
 
 **How it shows.** It also sees empty handshakes to a decoy that has changed its HTTP version, and a site may answer the made-up cookie differently.
 
-**No fix has been tried since.** The [threat model](../../../docs/threat-model.md) has each case.
+**No fix has been tried since.** The [threat model](../../../docs/design/threat-model.md) has each case.
 
 **Test.** `CallTest.TheRateOfVisitsDoesNotShowACall` is expected to fail. The other cases have none.

@@ -14,7 +14,7 @@ In two further runs no download was cut. In the second the server's sockets were
 **Cost.** Waiting streams take memory: 9.6 of 16 MB there. A turn's buffer is an eighth of what is left under 75%, so on so small a relay it shrinks to 300 KB. Each such stream also wakes every 5 s.
 
 **What stays.** The memory lasts about eight minutes for one stream that has had no turn, and by calculation two for one that has. It lasted 80 s on that relay. No buffer can outlast a line that has no bound.
-To give each waiting download its 4 to 25 KB a second would, by calculation, take more than the whole relay in the `crisis` of docs/overload.md. That was not built.
+To give each waiting download its 4 to 25 KB a second would, by calculation, take more than the whole relay in the `crisis` of docs/operate/overload.md. That was not built.
 
 **Since [bug 3106](../fixed/3106-slow-downloads-were-cut.md).** A turn no longer grows a near server's send buffer beyond about 1.1 MB, and the relay's kernel holds 160 KB. So a waiting stream reads a quarter of that every 5 s, and by calculation its memory lasts eight minutes whether or not it has had a turn. A stream whose window was widened still has two.
 

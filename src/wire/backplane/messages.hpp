@@ -2,7 +2,7 @@
 
 // Every message on the backplane is a Header and then one body. The structs are the format:
 // little-endian, without hidden padding, so that XDP can use them where they lie.
-// docs/backplane.md tells the protocol.
+// docs/reference/backplane.md tells the protocol.
 
 #include <cstring>
 #include <optional>

@@ -1,4 +1,4 @@
-"""A station whose persona was captured, as docs/personas.md shows."""
+"""A station whose persona was captured, as docs/design/personas.md shows."""
 
 from surveying import QUICK, Operator
 

@@ -35,7 +35,7 @@ def test_an_outage_is_not_taken_for_the_servers_timeout(operator, tmp_path, answ
 
 
 def keep_alive_in(profile):
-    """By docs/cover.md and docs/tcp.md: the habits come first behind the head."""
+    """By docs/design/cover.md and docs/design/tcp.md: the habits come first behind the head."""
     return int.from_bytes(zlib.decompress(profile.read_bytes()[21:])[21:23], "big")
 
 
