@@ -1,4 +1,7 @@
-"""The whole fleet on one machine: 174 daemons under load and failures. See docs/operate/fleet.md."""
+"""The whole fleet on one machine: 174 daemons under load and failures.
+
+See docs/operate/fleet.md.
+"""
 
 import sys
 from typing import Callable

@@ -1,4 +1,7 @@
-"""What a page costs a shard's core, on a tape of its inputs at 8,000 flows. See docs/design/relay.md."""
+"""What a page costs a shard's core, on a tape of its inputs at 8,000 flows.
+
+See docs/design/relay.md.
+"""
 
 import argparse
 import json

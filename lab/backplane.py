@@ -1,4 +1,7 @@
-"""Handoffs as seen on the taps' backplane ports, read by docs/reference/backplane.md and no product code."""
+"""Handoffs as seen on the taps' backplane ports, read with no product code.
+
+See docs/reference/backplane.md.
+"""
 
 import struct
 from collections import Counter

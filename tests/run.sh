@@ -24,6 +24,7 @@ style() {
   $python -m flake8
   $python -m mypy
   $python journal/index.py --check
+  $python tests/links.py
 }
 
 # run_tidy BUILD_FOLDER [SOURCE...]

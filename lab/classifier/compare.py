@@ -1,4 +1,7 @@
-"""Scores any two classes of a capture from features that it keeps: see docs/design/classifier.md."""
+"""Scores any two classes of a capture from features that it keeps.
+
+See docs/design/classifier.md.
+"""
 
 import argparse
 import hashlib

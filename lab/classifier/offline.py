@@ -1,4 +1,7 @@
-"""Tells drawn visits from real ones by record lengths, with no lab: see docs/design/classifier.md."""
+"""Tells drawn visits from real ones by record lengths, with no lab.
+
+See docs/design/classifier.md.
+"""
 
 import argparse
 import re

@@ -1,6 +1,7 @@
 #pragma once
 
-// What one tap has seen of the HTTPS servers beyond it. docs/reference/formats.md describes the file.
+// What one tap has seen of the HTTPS servers beyond it. docs/reference/formats.md describes the
+// file.
 
 #include <map>
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// What keeps an older folder from overwriting a newer one. docs/reference/formats.md has the two files.
+// What keeps an older folder from overwriting a newer one. docs/reference/formats.md has the two
+// files.
 
 #include <set>
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// The fleet file: every node of a station, and the decoys. docs/reference/formats.md describes each field.
+// The fleet file: every node of a station, and the decoys. docs/reference/formats.md describes each
+// field.
 
 #include <array>
 #include <optional>

@@ -7,7 +7,8 @@
 
 namespace refract::tunnel {
 
-// How much of its relay a tunnel may use, as the relay tells it. docs/operate/overload.md has the rules.
+// How much of its relay a tunnel may use, as the relay tells it. docs/operate/overload.md has the
+// rules.
 struct Seat {
   enum class Size : uint8_t {
     // Any flows that it likes. A tunnel starts with this.

@@ -23,7 +23,8 @@ def lab():
 def test_it_has_all_that_the_whole_device_needs():
     folder = Path(os.environ["DEVICE_PROGRAM"]).parent
     assert os.access(folder / "refract-device", os.X_OK)
-    for name in ("refract-device.service", "refract-device-block.service", "docs/use/whole-device.md"):
+    for name in ("refract-device.service", "refract-device-block.service",
+                 "docs/use/whole-device.md"):
         assert (folder / name).exists(), name
 
 

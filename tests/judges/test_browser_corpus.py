@@ -1,4 +1,4 @@
-"""The pages of `bench pages --only browsers` have the figures that docs/reference/traffic.md gives."""
+"""The pages for real browsers have the figures that docs/reference/traffic.md gives."""
 
 import pytest
 

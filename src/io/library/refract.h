@@ -1,4 +1,5 @@
-/* librefract: the Refraction Relay client, inside your own program. docs/reference/library.md is its guide.
+/* librefract: the Refraction Relay client, inside your own program. docs/reference/library.md is
+ * its guide.
  *
  * A client runs on threads of its own. It handles no signal, writes to no stream or log of the
  * process, changes none of its limits, and serves no port unless its settings name one. Several
@@ -52,7 +53,8 @@ typedef struct refract_error {
   char message[1020];
 } refract_error;
 
-/* What a client tells its program. docs/use/client.md says what the user should do in each state. */
+/* What a client tells its program. docs/use/client.md says what the user should do in each state.
+ */
 
 enum {
   REFRACT_CONNECTING = 0,

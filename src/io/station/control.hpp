@@ -1,7 +1,8 @@
 #pragma once
 
 // The channel from refractctl to a node: one HTTP POST to the node's backplane address and port,
-// with request and reply sealed under a key that only those two hold. docs/reference/formats.md has the rest.
+// with request and reply sealed under a key that only those two hold. docs/reference/formats.md has
+// the rest.
 
 #include <functional>
 #include <memory>
