@@ -1,5 +1,6 @@
 """The client inside C and Go programs, which are built outside the checkout as
-docs/reference/library.md says. They use the packages, or the installation that REFRACT_PREFIX names."""
+docs/reference/library.md says. They use the packages, or the installation that REFRACT_PREFIX
+names."""
 
 import ctypes
 import os
