@@ -27,17 +27,12 @@ style() {
   $python tests/links.py
 }
 
-# run_tidy BUILD_FOLDER [SOURCE...]
-run_tidy() {
-  run-clang-tidy-19 -p "$1" -j "$cores" -quiet "${@:2}" >build/tidy.log 2>&1 ||
-    { grep -A 3 -E '(error|warning):' build/tidy.log && false; }
-}
-
-# With the sanitizer build's commands, since that one has the fuzz targets too.
+# tidy [SOURCE...]: with the sanitizer build's commands, since that one has every file.
 tidy() {
   mkdir -p build/tidy
   cmake --preset sanitize -B build/tidy >/dev/null
-  run_tidy build/tidy
+  run-clang-tidy-19 -p build/tidy -j "$cores" -quiet "$@" >build/tidy.log 2>&1 ||
+    { grep -A 3 -E '(error|warning):' build/tidy.log && false; }
 }
 
 # A changed header is checked through the source of the same name.
@@ -45,7 +40,7 @@ tidy_changed() {
   local changed
   changed=$({ git diff --name-only "$since" && git ls-files --others --exclude-standard; } |
     sed -n 's/\.[ch]pp$/.cpp/p' | sort -u)
-  [[ -z $changed ]] || { build release build.ninja && run_tidy build $changed; }
+  [[ -z $changed ]] || tidy $changed
 }
 
 # run_units BUILD_FOLDER

@@ -131,7 +131,7 @@ void keep_public(Counts& counts, const cover::Targets& known, io::Crawler& crawl
   }
 }
 
-void print(const cover::ShelfReport& shelf) {
+void print_shelf(const cover::ShelfReport& shelf) {
   const std::string verdict =
       shelf.turns == 0 ? "as recorded, since no recorded turn could begin with another"
                        : fmt::format("{}; the model writes {} of {} recorded turns exactly",
@@ -180,7 +180,7 @@ void count_site(cover::Profile& profile, const io::Site& site, std::span<const I
   for (cover::Item& item : inventory) {
     item.count = std::min<uint64_t>(counts[item.target], UINT32_MAX);
   }
-  std::ranges::for_each(cover::stock_up(profile, inventory), print);
+  std::ranges::for_each(cover::stock_up(profile, inventory), print_shelf);
   if (profile.stock.turns.empty()) {
     throw Error("no visit to {} would gain from counts, so nothing was changed", profile.host);
   }

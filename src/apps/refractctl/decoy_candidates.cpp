@@ -12,7 +12,7 @@
 namespace refract::ctl {
 namespace {
 
-struct Options {
+struct CandidateOptions {
   std::vector<std::string> files;
   double relay_ms = 1;
   size_t most = 100;
@@ -80,7 +80,7 @@ void print_lacks(const io::FleetFiles& files, const config::Fleet& fleet,
   }
 }
 
-void print_candidates(const io::FleetFiles& files, const Options& options) {
+void print_candidates(const io::FleetFiles& files, const CandidateOptions& options) {
   const config::Fleet fleet = exists(files.fleet_path()) ? files.fleet() : config::Fleet();
   const auto least = duration_cast<Duration>(options.relay_ms * 1ms) + kLeastSlack;
   size_t named = 0;
@@ -113,7 +113,7 @@ void print_candidates(const io::FleetFiles& files, const Options& options) {
 }  // namespace
 
 void add_decoy_candidates(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CandidateOptions>();
   CLI::App* command = app.get_subcommand("decoy")->add_subcommand(
       "candidates", "Print the sites that are worth a survey, as a file for `decoy survey --file`");
   command

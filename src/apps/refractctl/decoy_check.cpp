@@ -11,7 +11,7 @@
 namespace refract::ctl {
 namespace {
 
-struct Options {
+struct CheckOptions {
   std::string host;
   std::vector<std::string> addresses;
   uint16_t port = 443;
@@ -35,7 +35,7 @@ class Findings {
   unsigned obstacles_ = 0;
 };
 
-void check_visits(const Options& options, const tls::Persona& persona,
+void check_visits(const CheckOptions& options, const tls::Persona& persona,
                   const std::optional<io::Sending>& sending, Findings& findings) {
   const cover::Learner::Result learned =
       learn_from(options.host, options.captures, options.key_logs, cover::Profile::kNewestVersion);
@@ -60,7 +60,7 @@ void check_visits(const Options& options, const tls::Persona& persona,
   }
 }
 
-std::vector<IpAddress> addresses_to_check(const Options& options) {
+std::vector<IpAddress> addresses_to_check(const CheckOptions& options) {
   std::vector<IpAddress> addresses;
   for (const std::string& text : options.addresses) {
     const auto address = IpAddress::parse(config::tidy(text));
@@ -74,7 +74,7 @@ std::vector<IpAddress> addresses_to_check(const Options& options) {
 
 // An address without DF is only warned of, as in a survey: the bit may be cleared on our way alone.
 // Returns how the site sends, if that has a name.
-std::optional<io::Sending> check_addresses(const Examiner& examiner, const Options& options,
+std::optional<io::Sending> check_addresses(const Examiner& examiner, const CheckOptions& options,
                                            Findings& findings) {
   const std::vector<IpAddress> addresses = addresses_to_check(options);
   size_t without_df = 0;
@@ -112,7 +112,7 @@ std::optional<io::Sending> check_addresses(const Examiner& examiner, const Optio
   return named;
 }
 
-void check(const io::FleetFiles& files, const Options& options) {
+void check_decoy(const io::FleetFiles& files, const CheckOptions& options) {
   const Examiner examiner(files);
   examiner.require_consent(options.host);
   Findings findings;
@@ -142,7 +142,7 @@ void check(const io::FleetFiles& files, const Options& options) {
 }  // namespace
 
 void add_decoy_check(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CheckOptions>();
   CLI::App* command = app.get_subcommand("decoy")->add_subcommand(
       "check", "Say whether a site can be listed, and if not, why. Run it beside a tap");
   command->add_option("HOST", options->host)->required()->transform(config::host_name);
@@ -158,7 +158,7 @@ void add_decoy_check(CLI::App& app) {
       command->add_option("--keylog", options->key_logs, "As for `profile learn`")
           ->type_name("FILE");
   captures->needs(key_logs->needs(captures));
-  command->callback([=] { check(fleet_files(*command), *options); });
+  command->callback([=] { check_decoy(fleet_files(*command), *options); });
 }
 
 }  // namespace refract::ctl

@@ -15,7 +15,8 @@ namespace {
 
 using Use = model::Costs::Use;
 
-std::vector<Bytes> profiles_of(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
+std::vector<Bytes> chosen_profiles(const io::FleetFiles& files,
+                                   const std::vector<std::string>& hosts) {
   const config::Fleet fleet = files.fleet();
   for (const std::string& host : hosts) {
     listed_decoy(fleet, host);
@@ -106,7 +107,7 @@ void print_long_connections(std::span<const Bytes> profiles) {
 }
 
 void print_costs(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
-  const std::vector<Bytes> profiles = profiles_of(files, hosts);
+  const std::vector<Bytes> profiles = chosen_profiles(files, hosts);
   fmt::print(
       "A user on 50 Mbit/s down and 10 up, 80 ms from {} decoy(s) that all work, pays about:\n",
       profiles.size());

@@ -13,7 +13,7 @@
 namespace refract::ctl {
 namespace {
 
-struct Options : Counting {
+struct CountOptions : Counting {
   // A host, or a file.
   std::string subject;
   std::vector<std::string> addresses;
@@ -21,7 +21,7 @@ struct Options : Counting {
 };
 
 Bytes counted(const Examiner& examiner, cover::Profile profile,
-              const std::vector<IpAddress>& addresses, uint16_t port, const Options& options) {
+              const std::vector<IpAddress>& addresses, uint16_t port, const CountOptions& options) {
   if (options.logs.empty() && options.tallies.empty()) {
     throw Error("name where the counts come from: --log FILE, or --tally FILE");
   }
@@ -37,14 +37,14 @@ Bytes counted(const Examiner& examiner, cover::Profile profile,
   return io::store_surveyed(profile);
 }
 
-cover::Profile read_profile(const io::Path& path) {
+cover::Profile profile_to_count(const io::Path& path) {
   return io::parse_file(
       path, [](const std::string& stored) { return cover::Profile::parse(as_bytes(stored)); });
 }
 
-void count_profile(const io::FleetFiles& files, const Options& options) {
+void count_profile(const io::FleetFiles& files, const CountOptions& options) {
   require_not_archive(options.subject);
-  const cover::Profile profile = read_profile(options.subject);
+  const cover::Profile profile = profile_to_count(options.subject);
   std::vector<IpAddress> addresses;
   for (const std::string& word : options.addresses) {
     const auto address = IpAddress::parse(config::tidy(word));
@@ -58,13 +58,13 @@ void count_profile(const io::FleetFiles& files, const Options& options) {
                  as_text(counted(Examiner(files), profile, addresses, options.port, options)));
 }
 
-void count_decoy(const io::FleetFiles& files, const Options& options) {
+void count_decoy(const io::FleetFiles& files, const CountOptions& options) {
   const Examiner examiner(files);
   const config::Decoy& before = listed_decoy(examiner.fleet, options.subject);
   const io::Path path = files.resolve(before.profile);
   const std::string hash = io::content_hash(io::read_file(path));
   const std::string stored(
-      as_text(counted(examiner, read_profile(path), before.addresses, before.port, options)));
+      as_text(counted(examiner, profile_to_count(path), before.addresses, before.port, options)));
   change_fleet(files, [&](Change& change) {
     const config::Decoy& decoy = listed_decoy(change.fleet, before.name);
     if (decoy.profile != before.profile) {
@@ -83,7 +83,7 @@ void count_decoy(const io::FleetFiles& files, const Options& options) {
   });
 }
 
-void add_sources(CLI::App& command, Options& options) {
+void add_sources(CLI::App& command, CountOptions& options) {
   command.add_option("--log", options.logs, "The site's access log, gzipped or not")
       ->type_name("FILE");
   command.add_option("--tally", options.tallies, "From `refract-tap --census SECONDS --records`")
@@ -100,7 +100,7 @@ void add_sources(CLI::App& command, Options& options) {
 }  // namespace
 
 void add_count(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CountOptions>();
   CLI::App* decoy = app.get_subcommand("decoy")->add_subcommand(
       "count", "Have users ask for a listed site's files as often as its real visitors do");
   decoy->add_option("HOST", options->subject)->required()->transform(config::host_name);

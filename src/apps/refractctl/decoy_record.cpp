@@ -19,7 +19,7 @@ namespace {
 // Faster, a pool would run out of slots.
 constexpr Duration kShortestRound = 10min;
 
-struct Options {
+struct RecordOptions {
   std::vector<std::string> hosts;
   size_t visits = 128;
   double pause = 5;
@@ -62,7 +62,7 @@ void require_same_record(const io::FleetFiles& files, const std::string& host,
 }
 
 std::optional<Recorded> visit_site(const Examiner& examiner, const std::string& host,
-                                   const Options& options) try {
+                                   const RecordOptions& options) try {
   const config::Decoy& table = listed_decoy(examiner.fleet, host);
   SiteRecord record = record_of(examiner.files, host);
   record.visits = options.visits;
@@ -81,7 +81,8 @@ std::optional<Recorded> visit_site(const Examiner& examiner, const std::string& 
   return std::nullopt;
 }
 
-std::vector<std::optional<Recorded>> visit_sites(const Examiner& examiner, const Options& options) {
+std::vector<std::optional<Recorded>> visit_sites(const Examiner& examiner,
+                                                 const RecordOptions& options) {
   std::vector<std::optional<Recorded>> batches(options.hosts.size());
   std::atomic<size_t> next = 0;
   std::vector<std::jthread> workers(std::min(options.at_once, batches.size()));
@@ -96,7 +97,7 @@ std::vector<std::optional<Recorded>> visit_sites(const Examiner& examiner, const
   return batches;
 }
 
-void record_round(const io::FleetFiles& files, const Options& options) {
+void record_round(const io::FleetFiles& files, const RecordOptions& options) {
   // No site is visited for a batch that could only wait.
   std::ignore = roll_pools(files, [](Change&) {});
   const auto batches = visit_sites(Examiner(files), options);
@@ -135,7 +136,7 @@ io::Descriptor lock_recorder(const io::FleetFiles& files) {
   return lock;
 }
 
-void record(const io::FleetFiles& files, Options options) {
+void record(const io::FleetFiles& files, RecordOptions options) {
   const std::set<std::string> hosts(options.hosts.begin(), options.hosts.end());
   options.hosts.assign(hosts.begin(), hosts.end());
   const Examiner examiner(files);
@@ -177,7 +178,7 @@ void add_by_hand(const io::FleetFiles& files, const std::vector<std::string>& pa
 
 void add_decoy_record(CLI::App& app) {
   CLI::App* decoy = app.get_subcommand("decoy");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RecordOptions>();
   CLI::App* command = decoy->add_subcommand(
       "record", "Keep visiting surveyed sites, so that users have fresh visits to play");
   command->option_defaults()->always_capture_default();

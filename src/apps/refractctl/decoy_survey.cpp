@@ -35,7 +35,7 @@ constexpr std::chrono::days kLongestFailure{7};
 
 int64_t today() { return io::wall_now().time_since_epoch() / 1s; }
 
-struct Options : SurveyOptions {
+struct SurveyCommandOptions : SurveyOptions {
   std::vector<std::string> hosts;
   std::string file;
   size_t at_once = 16;
@@ -131,7 +131,8 @@ void read_names(const io::Path& file, const std::function<void(std::string_view)
 }
 
 // In the order given, since the first that are listed go into the bundle.
-std::vector<std::string> hosts_to_survey(const io::FleetFiles& files, const Options& options) {
+std::vector<std::string> hosts_to_survey(const io::FleetFiles& files,
+                                         const SurveyCommandOptions& options) {
   std::vector<std::string> hosts;
   std::set<std::string> seen;
   const auto add = [&](std::string_view word) {
@@ -165,7 +166,7 @@ void report(const Job& job, std::string_view verdict, const std::string& detail)
 }
 
 // A survey of every site looks at each as it was looked at before, unless it is told otherwise.
-SurveyOptions options_for(const SiteRecord& record, const Options& options) {
+SurveyOptions options_for(const SiteRecord& record, const SurveyCommandOptions& options) {
   const auto pick = [&](const char* name, auto field) {
     return options.given.contains(name) ? options.*field : record.*field;
   };
@@ -180,7 +181,7 @@ SurveyOptions options_for(const SiteRecord& record, const Options& options) {
 }
 
 Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner,
-                 const Options& given, bool by_name) {
+                 const SurveyCommandOptions& given, bool by_name) {
   std::optional<SiteRecord> record;
   if (job.record) {
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
@@ -228,8 +229,8 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
   }
 }
 
-void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const Options& given,
-         bool by_name) try {
+void run(const io::FleetFiles& files, Job& job, const Examiner& examiner,
+         const SurveyCommandOptions& given, bool by_name) try {
   examiner.require_consent(job.host);
   job.found = examine(files, job, examiner, given, by_name);
   job.unfit = !job.passed() && job.is_overdue();
@@ -258,7 +259,7 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
 }
 
 void run_all(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
-             const Options& options, bool by_name) {
+             const SurveyCommandOptions& options, bool by_name) {
   std::atomic<size_t> next = 0;
   std::vector<std::jthread> workers(std::min(options.at_once, jobs.size()));
   std::ranges::generate(workers, [&] {
@@ -273,7 +274,7 @@ void run_all(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner
 // Surveys the hosts whose files these sites embed, unless the station has ever known them. Nobody
 // asked for them, so one that cannot be a decoy is no failure.
 void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
-                  Options options) {
+                  SurveyCommandOptions options) {
   const State state = read_unchecked_state(files);
   std::map<std::string, Embedding> found;
   for (const Job& job : jobs) {
@@ -319,7 +320,7 @@ void compare(std::vector<Job>& jobs) {
 // A spell on the way can spoil any measurement, so one unlists no site. The second look is in this
 // survey and not in tomorrow's, since users would stand out until then.
 void look_again(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
-                const Options& options, bool by_name) {
+                const SurveyCommandOptions& options, bool by_name) {
   const auto is_in_doubt = [](const Job& job) {
     return job.to_unlist() && job.is_measured && !job.is_spared();
   };
@@ -403,7 +404,8 @@ size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, io::Descr
   return dropped;
 }
 
-void check_consent(const io::FleetFiles& files, const Examiner& examiner, Options& options) {
+void check_consent(const io::FleetFiles& files, const Examiner& examiner,
+                   SurveyCommandOptions& options) {
   auto& [posts, page, samples, sockets] = options.consent;
   if (posts && (options.hosts.size() != 1 || !options.file.empty())) {
     throw Error("--consent is one owner's, so name one site, and no --file");
@@ -496,7 +498,7 @@ std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::st
   return jobs;
 }
 
-void survey(const io::FleetFiles& files, Options options) {
+void survey_sites(const io::FleetFiles& files, SurveyCommandOptions options) {
   const Examiner examiner(files);
   check_consent(files, examiner, options);
   const bool by_name = !options.hosts.empty() || !options.file.empty();
@@ -550,7 +552,7 @@ void survey(const io::FleetFiles& files, Options options) {
 }  // namespace
 
 void add_decoy_survey(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<SurveyCommandOptions>();
   CLI::App* command = app.get_subcommand("decoy")->add_subcommand(
       "survey",
       "Check, visit, learn and list sites. With no name, look again at all earlier ones, and "
@@ -616,7 +618,7 @@ void add_decoy_survey(CLI::App& app) {
     for (const CLI::Option* option : command->parse_order()) {
       options->given.insert(option->get_single_name());
     }
-    survey(fleet_files_by_path(*command), *options);
+    survey_sites(fleet_files_by_path(*command), *options);
   });
 }
 

@@ -9,7 +9,7 @@
 namespace refract::ctl {
 namespace {
 
-struct Options {
+struct InviteOptions {
   Inviter::Settings settings;
   int days = 30;
   size_t count = 1;
@@ -45,7 +45,7 @@ void write_invitation(const std::string& name, const std::string& link) {
                      : "too long for a QR code, but try fewer --decoys");
 }
 
-void invite(const io::FleetFiles& files, Options options) {
+void invite(const io::FleetFiles& files, InviteOptions options) {
   const std::optional<config::Bundle> bundle = published(files);
   if (!bundle) {
     throw Error("an invitation stands for a bundle, so first run `refractctl bundle`");
@@ -75,7 +75,7 @@ void invite(const io::FleetFiles& files, Options options) {
 }  // namespace
 
 void add_invite(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<InviteOptions>();
   CLI::App* command = app.add_subcommand(
       "invite", "Write a refract:// link that lets a new user in, and its QR code");
   command->add_option("--out", options->name, "Write NAME.txt and NAME.png")

@@ -20,7 +20,7 @@
 namespace refract::ctl {
 namespace {
 
-struct Options {
+struct ProbeOptions {
   std::string file;
   std::string address;
   uint16_t port = 443;
@@ -61,7 +61,7 @@ void print(const cover::Limits& limits) {
   }
 }
 
-std::vector<IpAddress> addresses_to_probe(const std::string& host, const Options& options) {
+std::vector<IpAddress> addresses_to_probe(const std::string& host, const ProbeOptions& options) {
   if (options.address.empty()) {
     return io::addresses_of(host).to_check;
   }
@@ -74,7 +74,7 @@ std::vector<IpAddress> addresses_to_probe(const std::string& host, const Options
 
 // Leaves the profile only what the operator has named as public, or a logged-out visitor finds.
 void keep_public(cover::Profile& profile, const io::Site& site, const std::string& roots,
-                 const Options& options) {
+                 const ProbeOptions& options) {
   constexpr size_t kMostFiles = 1000;
   cover::Targets unknown = cover::targets_of(profile);
   const std::string named = options.public_paths.empty() ? "" : io::read_text(options.public_paths);
@@ -100,7 +100,7 @@ void keep_public(cover::Profile& profile, const io::Site& site, const std::strin
   }
 }
 
-void probe(const io::FleetFiles& files, const Options& options) {
+void probe(const io::FleetFiles& files, const ProbeOptions& options) {
   require_not_archive(options.file);
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(options.file)));
   const Examiner examiner(files);
@@ -142,7 +142,7 @@ void probe(const io::FleetFiles& files, const Options& options) {
 }  // namespace
 
 void add_profile_probe(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ProbeOptions>();
   CLI::App* command = app.get_subcommand("profile")->add_subcommand(
       "probe",
       "Check a profile's paths and its server's TCP, and add how that server ends connections");

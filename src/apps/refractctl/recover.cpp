@@ -16,7 +16,7 @@ namespace refract::ctl {
 namespace {
 
 using io::FleetFiles;
-using Nodes = std::vector<Holding>;
+using Holdings = std::vector<Holding>;
 
 // A state and its files, as gathered from the folder and the nodes.
 struct Found {
@@ -35,7 +35,7 @@ struct Found {
   }
 };
 
-States states_of(const FleetFiles& files, Nodes& nodes) {
+States states_of(const FleetFiles& files, Holdings& nodes) {
   States states;
   std::set<std::string> seen{""};
   for (Holding& held : nodes) {
@@ -60,7 +60,7 @@ std::optional<State> own_state(const FleetFiles& files) try {
 }
 
 // The state of the node `from`, with all others given up. It is yet to be advanced.
-State impose_state(const FleetFiles& files, const Nodes& nodes, const States& states,
+State impose_state(const FleetFiles& files, const Holdings& nodes, const States& states,
                    const std::string& from) {
   const auto named = std::ranges::find_if(
       nodes, [&](const Holding& held) { return held.node.name == from && !held.state.empty(); });
@@ -80,7 +80,7 @@ State impose_state(const FleetFiles& files, const Nodes& nodes, const States& st
 }
 
 // Of whatever age: the folder's, and each relay's.
-std::vector<config::Bundle> all_bundles(const FleetFiles& files, const Nodes& nodes) {
+std::vector<config::Bundle> all_bundles(const FleetFiles& files, const Holdings& nodes) {
   std::vector<config::Bundle> bundles;
   const auto consider = [&](const std::function<std::string()>& read) {
     try {
@@ -99,7 +99,7 @@ std::vector<config::Bundle> all_bundles(const FleetFiles& files, const Nodes& no
 }
 
 // Nodes get neither file, but any bundle may have what was in them.
-void find_persona_and_roots(const FleetFiles& files, const Nodes& nodes, Found& found) {
+void find_persona_and_roots(const FleetFiles& files, const Holdings& nodes, Found& found) {
   const config::Fleet fleet = found.fleet();
   const std::vector<config::Bundle> bundles = all_bundles(files, nodes);
   const auto find = [&](const std::string& name, const std::string& hash,
@@ -135,7 +135,7 @@ void find_persona_and_roots(const FleetFiles& files, const Nodes& nodes, Found& 
   }
 }
 
-Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state) {
+Found find_files(const FleetFiles& files, const Holdings& nodes, const State& state) {
   Found found{state};
   std::set<std::string> profiles;
   for (const auto& [host, hash] : state.profiles) {
@@ -173,7 +173,7 @@ bool outrank_folder(const FleetFiles& files, State& state) {
 
 // The nodes' branches that the chosen state has only now given up. Such a node may not answer again
 // before it is overwritten.
-std::vector<Branch> given_up_branches(const FleetFiles& files, const Nodes& nodes,
+std::vector<Branch> given_up_branches(const FleetFiles& files, const Holdings& nodes,
                                       const States& states, const State& chosen) {
   std::vector<Branch> branches;
   for (const auto& [node, state] : states) {
@@ -188,8 +188,8 @@ std::vector<Branch> given_up_branches(const FleetFiles& files, const Nodes& node
   return branches;
 }
 
-[[noreturn]] void refuse_for_lack(const FleetFiles& files, const Nodes& nodes, const States& states,
-                                  const std::string& name) {
+[[noreturn]] void refuse_for_lack(const FleetFiles& files, const Holdings& nodes,
+                                  const States& states, const std::string& name) {
   std::string way_out;
   for (const auto& [node, state] : states) {
     const bool is_node = std::ranges::count(nodes, state.id, &Holding::state) > 0;
@@ -205,7 +205,7 @@ std::vector<Branch> given_up_branches(const FleetFiles& files, const Nodes& node
 
 // The folder is a branch too, if it has made changes that no node holds. Returns the fleet that it
 // last sent.
-config::Fleet merge_into(const FleetFiles& files, const Nodes& nodes, std::vector<Branch> others,
+config::Fleet merge_into(const FleetFiles& files, const Holdings& nodes, std::vector<Branch> others,
                          Found& found) {
   Branch chosen = branch_of(files, nodes, found.state);
   found.parent = chosen.state;
@@ -235,7 +235,7 @@ config::Fleet merge_into(const FleetFiles& files, const Nodes& nodes, std::vecto
 }
 
 // Taps get a change first, so the newest state may name files that no relay was ever sent.
-Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& from) {
+Found choose_state(const FleetFiles& files, Holdings& nodes, const std::string& from) {
   const auto is_named = [&](const Holding& held) { return held.node.name == from; };
   if (!from.empty() && std::ranges::none_of(nodes, is_named)) {
     throw Error("nothing was changed: no node is named {}", from);
@@ -286,7 +286,7 @@ config::Fleet own_fleet(const FleetFiles& files) try {
 
 // A node can run an edit that no state describes, if that was copied there. If the folder has the
 // same edit, it stays, and the next change saves it. A node's word alone is not enough.
-void keep_running_edit(const FleetFiles& files, const Nodes& nodes, Found& found) {
+void keep_running_edit(const FleetFiles& files, const Holdings& nodes, Found& found) {
   config::Fleet own = own_fleet(files);
   const config::Fleet saved = found.fleet();
   own.handoffs = saved.handoffs;
@@ -372,7 +372,7 @@ std::vector<io::FileWrite> set_aside(const FleetFiles& files, const config::Flee
 void recover(const FleetFiles& files, const std::string& from) {
   const FolderLock lock(files);
   std::ignore = files.key("publisher");
-  Nodes nodes = visit_all(files);
+  Holdings nodes = visit_all(files);
   Found found = choose_state(files, nodes, from);
   const State& state = found.state;
   Contents& wanted = found.files;

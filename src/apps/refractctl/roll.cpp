@@ -22,7 +22,7 @@ constexpr Duration kLookAgain = 250ms;
 // A tap that starts empty may take 270 s to be ready.
 constexpr auto kLongestStart = 330s;
 
-struct Options {
+struct RollOptions {
   std::string command;
   size_t at_once = 5;
   int wait_seconds = 1200;
@@ -60,7 +60,7 @@ Progress read_progress(const io::FleetFiles& files) try {
 
 class Roll {
  public:
-  Roll(io::FleetFiles files, const Options& options)
+  Roll(io::FleetFiles files, const RollOptions& options)
       : files_(std::move(files)),
         options_(options),
         wait_(1s * options.wait_seconds),
@@ -338,7 +338,7 @@ class Roll {
   }
 
   io::FleetFiles files_;
-  Options options_;
+  RollOptions options_;
   Duration wait_;
   Progress progress_;
   std::vector<std::string> left_;
@@ -348,7 +348,7 @@ class Roll {
 
 void add_roll(CLI::App& app) {
   CLI::App* roll = app.add_subcommand("roll", "Restart or upgrade every node, with no stream lost");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RollOptions>();
   roll->add_option("COMMAND", options->command,
                    "For sh: restarts $NODE, which has a $ROLE and an $ADDRESS")
       ->required();
