@@ -140,6 +140,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### The classifier
 
+- [A bed for the Chromium persona](decisions/chromium-bed.md)
 - [Chromium's tells: window updates, the Finished, and waits](decisions/chromium-tells.md)
 - [The classifier's bed, controls and probes](decisions/classifier-method.md)
 - [The classifier](decisions/classifier.md)
@@ -183,12 +184,9 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Each end of a tunnel says what it knows](decisions/tunnel-says-what-it-knows.md)
 - [Reliability without timers](decisions/tunnel.md)
 - [On the whole device, UDP follows a new lookup](decisions/udp-follows-a-new-lookup.md)
+- [Which of the user's warnings became defaults](decisions/user-warnings.md)
 - [The whole device, and direct sites](decisions/whole-device.md)
 - [Which decoys a client uses](decisions/working-set.md)
-
-### the classifier judges the default persona, on hosts that have room, and can compare two builds.
-
-- [A bed for the Chromium persona](decisions/chromium-bed.md)
 
 ## Runs
 

@@ -1,6 +1,8 @@
 # A bed for the Chromium persona
 
-Subject: the classifier judges the default persona, on hosts that have room, and can compare two builds.
+Subject: The classifier
+
+The classifier judges the default persona, on hosts that have room, and can compare two builds.
 
 ## The problem
 
