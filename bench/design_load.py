@@ -2,7 +2,7 @@
 
 The real cores carry whole pages with their cover, and every byte is checked. After a calm time a
 tap and a third of the relays lose power, and later one route group's load rises tenfold. It shows
-the fleet's logic and tables, and nothing of XDP or speed. See docs/operate/fleet.md.
+the fleet's logic and tables, and nothing of XDP or speed. See docs/results.md.
 """
 
 import argparse

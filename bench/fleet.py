@@ -1,6 +1,6 @@
 """The whole fleet on one machine: 174 daemons under load and failures.
 
-See docs/operate/fleet.md.
+See docs/results.md.
 """
 
 import sys

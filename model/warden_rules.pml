@@ -1,4 +1,4 @@
-/* The safeguards of the warden: see docs/operate/warden.md. They are in the model only with -DWARDEN. */
+/* The safeguards of the warden: see docs/design/lost-taps.md. They are in the model only with -DWARDEN. */
 
 #define STAYS_CLOSED 300 /* a closed link does not come back by itself, by repair or restart */
 #define CONFIRMED 301    /* the warden answers only once the router has confirmed the closing */

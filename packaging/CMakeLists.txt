@@ -3,15 +3,15 @@
 function(install_documents part)
   set(folder ${CMAKE_INSTALL_DATADIR}/doc/refract-${part})
   install(FILES ../LICENSE RENAME copyright DESTINATION ${folder} COMPONENT ${part})
-  install(FILES ../CHANGELOG.md DESTINATION ${folder} COMPONENT ${part})
-  install(DIRECTORY ../docs/ DESTINATION ${folder} COMPONENT ${part})
+  install(FILES ../README.md ../CHANGELOG.md DESTINATION ${folder} COMPONENT ${part})
+  install(DIRECTORY ../docs DESTINATION ${folder} COMPONENT ${part})
 endfunction()
 
 install_documents(client)
 install(FILES ../LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract0
         COMPONENT library)
-install(FILES ../docs/reference/library.md ../docs/use/client.md
-        DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev COMPONENT development)
+install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev
+        COMPONENT development)
 install(FILES ../LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/librefract-dev
         COMPONENT development)
 install(PROGRAMS refract-device TYPE BIN COMPONENT client)

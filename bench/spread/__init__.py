@@ -1,1 +1,1 @@
-"""The lab spread over several machines. docs/operate/fleet.md says how to run it."""
+"""The lab spread over several machines. docs/results.md says how to run it."""

@@ -43,7 +43,7 @@ It never moves to a wider route on another port, such as the default one, so not
 
 ## Measuring the queue
 
-Every 60 ms a shard sends each of its gates a Measure with no padding. By how much that takes longer than a ping, it learns the packets' queue, and sets its [seats](../../docs/operate/overload.md).
+Every 60 ms a shard sends each of its gates a Measure with no padding. By how much that takes longer than a ping, it learns the packets' queue, and sets its [seats](../../docs/design/overload.md).
 Other taps get one with each long Measure. A link where one is lost or 25 ms late counts as full, and those links share one more every 60 ms. So a shard with no flow rations too.
 
 ## Pings

@@ -2,7 +2,7 @@
 
 Subject: The client and the tunnel
 
-The [client's guide](../../docs/use/client.md) gives the ideas. This entry keeps the constants and corner cases as they stood in 0.5.0.
+The [client's guide](../../docs/design/client.md) gives the ideas. This entry keeps the constants and corner cases as they stood in 0.5.0.
 [scheduler.md](scheduler.md), [working-set.md](working-set.md) and [blame.md](blame.md) have the designs that lost.
 
 ## Choosing decoys
@@ -105,7 +105,7 @@ looks up or dials a destination itself.
 | No flow reaches the relay | Streams wait for 45 s from the first flow that fails, and are then reset. A new stream of which the relay says nothing for 45 s is refused. |
 | The state is `pages wait` | Streams with 16 KB waiting only trickle. Beyond two new streams to a host, further ones get no answer until the turn. None is refused or reset. |
 | The daily cap is reached | Streams are reset, and new ones refused. |
-| The state is `no room` | Streams that are [stuck for lack of room](../../docs/use/client.md#too-little-room) are held, and as a rule new ones refused. |
+| The state is `no room` | Streams that are [stuck for lack of room](../../docs/design/client.md#too-little-room) are held, and as a rule new ones refused. |
 | The destination resets | The bytes before that, and then a reset. A program that reads nothing for 30 s gets the reset without the rest. |
 | The program half-closes and waits for the end | It sees the end only once the destination's TCP has its whole upload. One that has closed, or had seen the end before it finished, cannot be told of a loss. |
 | The program is on another machine, or in another network namespace | In the two cases above only its TCP is seen. It must read enough to reopen its window every 15 minutes, or every 30 s if over 32 KiB of its own can no longer be sent. It has half-closed only once its FIN has arrived. |

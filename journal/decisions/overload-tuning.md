@@ -2,7 +2,7 @@
 
 Subject: Faults and overload
 
-These add to [overload.md](../../docs/operate/overload.md). [seats.md](seats.md) says why seats won.
+These add to [overload.md](../../docs/design/overload.md). [seats.md](seats.md) says why seats won.
 
 ## The rule in 0.5.0
 

@@ -60,14 +60,14 @@ Without reports nothing moves: a site needs ordinary visitors whose two directio
 
 ## Admission
 
-A refused flow is a plain visit to the decoy. Limits on the whole relay are split evenly over its shards. [Seats](../../docs/operate/overload.md) keep a shard from most of these refusals.
+A refused flow is a plain visit to the decoy. Limits on the whole relay are split evenly over its shards. [Seats](../../docs/design/overload.md) keep a shard from most of these refusals.
 
 | When | The shard refuses |
 |---|---|
 | Late, or at 90% of `max_flows` or `max_megabytes`, unless it rations; then only at 6 ms of lag, or once chats alone fill it. Also while its packets queue for 40 ms; at 80% of its descriptors; at `max_tunnels`; draining; or with [no way out](#when-the-trouble-is-the-relays) | New tunnels, before any watch. Taps then choose other shards, unless the backplane is the cause |
 | The first row holds, and a flow names a tunnel that it does not know | Its streams. It is greeted and sent away, so that its client learns of the loss. While late or at 90%, it keeps one such tunnel for every 16 flows at most |
 | A source is over `new_tunnels_per_minute_per_source` | Its new tunnels |
-| It [rations](../../docs/operate/overload.md) | Flows beyond a small seat, of tunnels whose turn it is not |
+| It [rations](../../docs/design/overload.md) | Flows beyond a small seat, of tunnels whose turn it is not |
 | Late by 6 ms; or at 95% of `max_flows` or `max_megabytes` | Any tunnel's flows beyond a small seat |
 | At 90% of `max_megabytes` | Further streams of tunnels that have twelve |
 | Late by 7 ms; or at `max_flows` or `max_megabytes` | Every flow, though flows may always have a tenth of the memory. For memory, every new stream too |

@@ -27,7 +27,7 @@ streams until they have had it. Short streams that have waited 10 s take turns w
 A turn is the rest of a record. For a stream that has waited over 2 s it is only an equal share of what 2 s carry, so that a round stays short however many wait.
 If one still waits 10 s, the client opens no more: a new one waits, and is refused after 10 s. It has 45 s if no byte has been acknowledged for 5 s, as in an outage.
 
-A stream that the client has [set aside](../../docs/use/client.md) gets only what the others leave. Any stream that has waited 20 s with no byte sent gets one byte out of turn, the longest silent first, so that its program sees it move.
+A stream that the client has [set aside](../../docs/reference/client.md#what-programs-see) gets only what the others leave. Any stream that has waited 20 s with no byte sent gets one byte out of turn, the longest silent first, so that its program sees it move.
 
 Room that is left would be padding, so it takes copies of the oldest frames under way on other flows.
 

@@ -88,7 +88,7 @@ Three cases were of the kind that the design does not hide, and two flows missed
 | Another, one way | 2.4; 0.6 | 1.1 |
 | 2% loss and 4 ms at a tap; a relay paused for 0.5 s, and a tap's daemon for 1 s; a relay's and a tap's clocks moved by three hours | 2.2; 0.5 | 1.0 |
 
-A new stream worked within 1.2 s of a crash, at p99. A page that is loading from a relay when it dies fails; an idle user's next one [goes to another](../../docs/use/client.md). The figures here were taken with one more try for a failed page.
+A new stream worked within 1.2 s of a crash, at p99. A page that is loading from a relay when it dies fails; an idle user's next one [goes to another](../../docs/reference/client.md#what-programs-see). The figures here were taken with one more try for a failed page.
 A relay that comes back empty fills only as users open new tunnels.
 
 The same faults hit **2 taps and 3 relays at 27 pages a second**, `--seed 10` at 3274abf, where one relay is a third and every route crosses both taps. There was no violation and no impossible packet in 3,209 handoffs and

@@ -8,9 +8,9 @@ The [changelog](../../CHANGELOG.md) has the upgrade steps and the changes that m
 
 ### For users
 
-- A crowded station lets everyone's messages pass, and pages [take turns](../../docs/operate/overload.md#seats). The client then says `pages wait`, and for how long.
+- A crowded station lets everyone's messages pass, and pages [take turns](../../docs/design/overload.md#seats). The client then says `pages wait`, and for how long.
 - There are [clients for Windows and for arm64 Linux](../../docs/use/devices.md), from `./run package --all`. They have run only under Wine and QEMU. With no argument, a client uses the bundle in its program's folder.
-- The proxy carries UDP, by SOCKS5's UDP ASSOCIATE, so [calls](../../docs/use/client.md#calls-and-other-udp) work in programs that use it. **A call costs gigabytes an hour.** QUIC is refused.
+- The proxy carries UDP, by SOCKS5's UDP ASSOCIATE, so [calls](../../docs/reference/client.md#calls-and-other-udp) work in programs that use it. **A call costs gigabytes an hour.** QUIC is refused.
   A relay sends users' UDP under its egress policy, so its operator should review `egress.closed_ports`, `egress.allow` and the firewall.
 - On Linux, `sudo refract-device up BUNDLE` sends [the whole device](../../docs/use/whole-device.md) through the tunnel: TCP, UDP and names. Nothing else leaves until `refract-device down`, even if the client dies. An app can also hand the client a TUN device.
 - `--direct` and `--direct-file` name sites and prefixes that are reached [outside the tunnel](../../docs/use/whole-device.md#direct-sites). There are none by default.
@@ -55,13 +55,13 @@ The [changelog](../../CHANGELOG.md) has the upgrade steps and the changes that m
 - `refract-client --most-busy 0.3` is for people at high risk: it makes visits harder to tell, and pages slower.
 - `refractctl decoy record` [keeps recording](../../docs/operate/decoys.md#keep-it-fresh) surveyed sites, and `decoy add-batch` takes your own recordings. Users play each new one once, with no new bundle. A profile of 128 visits or more takes about twice the memory on a relay.
 - The packaged relay spends a quarter less time in its own code. It takes 128 MB for each shard at its start, or an eighth of `max_megabytes` if that is less.
-- With a spare relay on each machine, `refractctl relay swap` [upgrades it](../../docs/operate/station.md#upgrade) without waiting for streams to end.
+- With a spare relay on each machine, `refractctl relay swap` [upgrades it](../../docs/operate/maintenance.md#upgrade) without waiting for streams to end.
 - The metric `refract_relay_bound_tunnels` is gone, and `drain` waits for no idle tunnel.
 - A site that sets no cookie can be a decoy, with the default persona. With `libcurl`, whose requests are short, it needs 114 bytes of cookies, where it needed 222.
 - **A group of three taps or more outlives one that is dead, slow or cut off.** Handoffs go on after 2 s, once all nodes are upgraded and you have run `refractctl tap confirm NAME --not-in-series`.
   [The price](../decisions/no-leases.md): connections to listed decoys stall if their route moves onto that tap. Without the statement nothing changes. `status` ends with the rule that holds for each tap.
 - **A tap that you add only observes until you state that the carrier filters forged sources.** Add `--source-filter` to `tap add` in your scripts, or run `tap confirm NAME --source-filter`. Taps that are listed already stay in service.
-- A full relay or backplane now [rations pages](../../docs/operate/overload.md#seats) in place of refusing users and flows. Watch `refract_relay_tunnels_in_line`.
+- A full relay or backplane now [rations pages](../../docs/design/overload.md#seats) in place of refusing users and flows. Watch `refract_relay_tunnels_in_line`.
   Control messages carry DSCP 46: have the backplane send that first, but only once all relays are upgraded. With few users, only the first eight shards of a route group get any.
 - The tap starts on Linux 6.18, 6.19 and 7.0, which refused its programs. `refract-tap --check` loads them.
 - A relay whose uplink or resolver is dead sends its users to other relays, and `status` says so.

@@ -2,7 +2,7 @@
 
 Subject: Running a station
 
-A model followed [the guide](../../docs/operate/station.md#upgrade) and the changelog from `5b999a08` to `79becef2`, on three cores of a busy machine.
+A model followed [the guide](../../docs/operate/maintenance.md#upgrade) and the changelog from `5b999a08` to `79becef2`, on three cores of a busy machine.
 The lab had two taps, two relays, three decoys and the Chromium persona. The old programs made every folder, profile and bundle, and each node had a folder of its own.
 Two old clients and a new one each kept one checked stream going, and fetched a page with `curl` every second or two. The wire was not judged.
 

@@ -1,12 +1,10 @@
-# An archive of one folder: the program, its guide, and the licences of all that is linked into it.
+# An archive of one folder: the program, the manual, and the licences of all that is linked into it.
 
 add_custom_target(archived)
 add_dependencies(archived refract-client)
 install(PROGRAMS $<TARGET_FILE:refract-client> DESTINATION . COMPONENT archive)
-install(FILES ../../docs/use/client.md ../../docs/use/invitations.md ../../docs/use/local-page.md
-              ../../docs/use/devices.md ../../docs/design/threat-model.md
-              ../../docs/use/whole-device.md ../../CHANGELOG.md
-        DESTINATION docs COMPONENT archive)
+install(DIRECTORY ../../docs DESTINATION . COMPONENT archive)
+install(FILES ../../README.md ../../CHANGELOG.md DESTINATION . COMPONENT archive)
 install(FILES ../../LICENSE DESTINATION licences RENAME refract-client COMPONENT archive)
 foreach(package libabsl-dev libasio-dev libbrotli-dev libcli11-dev libfmt-dev libnghttp2-dev
         libsodium-dev libspdlog-dev libssl-dev nlohmann-json3-dev zlib1g-dev)

@@ -7,8 +7,8 @@
 
 namespace refract::sim {
 
-// The carrier's hook for one route group. It keeps the rules of docs/operate/warden.md, agrees to
-// drains, and is as slow as the router.
+// The carrier's hook for one route group. It keeps the rules of docs/reference/warden.md, agrees
+// to drains, and is as slow as the router.
 class Hook {
  public:
   using Answer = std::function<void(const warden::LinkStatus&)>;

@@ -6,8 +6,8 @@
 
 namespace refract::sim {
 
-// As docs/operate/station.md asks, routes leave a tap before it loses their clients, and return
-// only once it is ready. They stay on one that observes.
+// As docs/operate/maintenance.md asks, routes leave a tap before it loses their clients, and
+// return only once it is ready. They stay on one that observes.
 void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const Then& then) {
   config::Tap edited = world_.station.fleet.taps[tap];
   if (observes) {

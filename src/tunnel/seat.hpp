@@ -7,7 +7,7 @@
 
 namespace refract::tunnel {
 
-// How much of its relay a tunnel may use, as the relay tells it. docs/operate/overload.md has the
+// How much of its relay a tunnel may use, as the relay tells it. docs/design/overload.md has the
 // rules.
 struct Seat {
   enum class Size : uint8_t {

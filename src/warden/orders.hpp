@@ -1,7 +1,7 @@
 #pragma once
 
 // What a warden and the carrier's hook say to each other: one line each way, in turn.
-// docs/operate/warden.md has the rules that a hook must keep.
+// docs/reference/warden.md has the rules that a hook must keep.
 
 #include <optional>
 #include <string>

@@ -504,7 +504,7 @@ new WebTransport("https://ORIGIN:8443/").ready.catch(() => {});
 
 def test_the_documented_browser_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -> None:
     """Counts every packet toward the origin, which also serves its names, and every datagram."""
-    manual = (ROOT / "docs/use/client.md").read_text()
+    manual = (ROOT / "docs/reference/client.md").read_text()
     documented = re.findall(r"^ +(--.*?)(?: \\)?$", manual.replace('"', ""), re.M)
     page = tmp_path / "page.html"
     page.write_text(LEAKY_PAGE.replace("ORIGIN", lab.plan.origin.ipv4))
@@ -531,7 +531,8 @@ def test_the_documented_browser_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -
 
 
 def test_the_documented_firefox_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -> None:
-    documented = re.findall(r"^user_pref\(.*", (ROOT / "docs/use/client.md").read_text(), re.M)
+    manual = (ROOT / "docs/reference/client.md").read_text()
+    documented = re.findall(r"^user_pref\(.*", manual, re.M)
     page = tmp_path / "page.html"
     page.write_text(LEAKY_PAGE.replace("ORIGIN", lab.plan.origin.ipv4).replace(
         "https://blocked.example/bytes/200000/slow", f"http://blocked.example:{PORT + 3}/page.js"))

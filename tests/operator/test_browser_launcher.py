@@ -7,7 +7,7 @@ import pytest
 
 from lab.runtime import ROOT
 
-GUIDE = (ROOT / "docs/use/client.md").read_text()
+GUIDE = (ROOT / "docs/reference/client.md").read_text()
 
 
 @pytest.fixture

@@ -126,7 +126,7 @@ def test_the_guides_chown_lets_a_relay_read_a_new_key_that_another_user_copied_i
                    check=True)
     assert "down" in ctl.states()
     cure, = re.findall(r"A node's key is missing.*`(chown .*?)`",
-                       (ROOT / "docs/operate/station.md").read_text())
+                       (ROOT / "docs/reference/refractctl.md").read_text())
     subprocess.run(cure.replace("/var/lib/refract/NAME", "relay0").split(), cwd=ctl.root,
                    check=True)
     wait_until(lambda: "down" not in ctl.states(), "the relay")

@@ -7,6 +7,6 @@ With both relays up it was ready after 270 s. No user was harmed, and `status` n
 
 **Cause.** `RollCall::review` starts the 270 s once all taps or all shards agree with the tap's roster. A tap of 0.3.0 never does, nor does a silent relay. The wait is right: until then a flow may be claimed without this tap.
 
-**Fix.** The changelog and [the guide](../../../docs/operate/station.md#upgrade) say that every listed relay must be up, and to remove one that will stay down. That its removal ends the wait is by reading.
+**Fix.** The changelog and [the guide](../../../docs/operate/maintenance.md#upgrade) say that every listed relay must be up, and to remove one that will stay down. That its removal ends the wait is by reading.
 
 **Test.** None, since no code changed.

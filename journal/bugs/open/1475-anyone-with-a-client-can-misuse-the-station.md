@@ -1,6 +1,6 @@
 # Bug 1475: anyone with a client can misuse the station
 
-**Found by** a reviewer (a model), by reading [the threat model](../../../docs/design/threat-model.md), [overload](../../../docs/operate/overload.md) and [bug 67](../fixed/0067-abandoned-lookups.md). It was once listed as K55.
+**Found by** a reviewer (a model), by reading [the threat model](../../../docs/design/threat-model.md), [overload](../../../docs/design/overload.md) and [bug 67](../fixed/0067-abandoned-lookups.md). It was once listed as K55.
 
 **How it shows.** Anyone with a client can load the station to its limits, send UDP to hosts that never answer, exceed a small seat's size, learn all decoys or plant names in a census. Over 8,192 lookups at once on a shard can make other users' fail.
 

@@ -132,7 +132,7 @@ class Candidates {
   // Which part of the catalogue is this client's. It moves on from one in which nothing works.
   uint64_t place();
 
-  // docs/use/client.md has the format. What is damaged is ignored, since it can be learned again.
+  // docs/reference/client.md has the format. Damage is ignored, since all can be learned again.
   [[nodiscard]] Bytes store() const;
   void restore(ByteView stored);
 

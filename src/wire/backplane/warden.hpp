@@ -1,7 +1,7 @@
 #pragma once
 
 // The messages between a warden and the other nodes. None names a flow, so a warden learns nothing
-// of any user. docs/operate/warden.md tells what they are for.
+// of any user. docs/design/lost-taps.md tells what they are for.
 
 #include <algorithm>
 
