@@ -91,11 +91,12 @@ int main(int argc, char** argv) {
          "within that, and are faster with more [512]")
       ->check(within(refract::io::kPortsLimits))
       ->type_name("NUMBER");
-  // At 0.3 the classifier scored 68.2% against 71.8%. Off, since the median page then took 7 to 30%
-  // longer. Set it at high risk. See journal/decisions/busy-link.md.
+  // At 0.3 the classifier scored 3 points less where others open connections singly, and no less
+  // among browsers. Off, since the median page then took 7 to 30% longer. Set it if time does not
+  // matter. See journal/decisions/busy-link.md and second-tests.md.
   app.add_option("--most-busy", settings.most_busy,
-                 "Visits wait while others fill this much of the link. Lower hides better, and "
-                 "slows pages; at high risk, try 0.3")
+                 "Visits wait while others fill this much of the link. Lower values slow pages, "
+                 "and hide a little at best")
       ->check(within(refract::io::kMostBusyLimits))
       ->type_name("SHARE");
   // There is one scheduler. Command lines that name one still work.
