@@ -12,7 +12,13 @@ from test_released import HOST
 
 
 @pytest.fixture
-def ctl(tmp_path, request):
+def daemons():
+    """The folder of the programs that the nodes run."""
+    return BIN
+
+
+@pytest.fixture
+def ctl(tmp_path, request, daemons):
     """Its parameter, if any, lists the files that the nodes start without."""
     root = shutil.copytree(Path(__file__).with_name("released") / "0.3.0", tmp_path / "0.3.0")
     for key in root.glob("*/keys/*"):
@@ -26,7 +32,7 @@ def ctl(tmp_path, request):
         (root / name).write_text("\n\n".join(
             table for table in tables if '"tap1"' not in table and '"relay1"' not in table))
     with (root / "nodes.log").open("a") as log, subprocess.Popen(
-            ["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=root,
+            ["unshare", "--net", "--mount", "sh", "-ec", HOST, daemons], cwd=root,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log) as host:
         assert host.stdout.readline()
         operator = Operator(root, host)

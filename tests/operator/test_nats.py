@@ -1,10 +1,15 @@
 """No test from a relay finds every NAT, so the operator states them."""
 
+import json
+import re
+import shutil
+import subprocess
 import tomllib
 
 import pytest
 
 from lab.fleet import NO_NAT
+from lab.runtime import BIN
 from running_station import Operator
 from test_refractctl import files
 
@@ -47,3 +52,20 @@ def test_a_second_relay_on_a_host_has_its_statements(ctl: Operator) -> None:
     ctl("relay", "add", "spare", "--address=127.0.0.20", "--port=7400", "--metrics=127.0.0.1:9409")
     assert last_relay(ctl)["public_addresses"] == ["203.0.113.7"]
     assert last_relay(ctl)["nat64_prefixes"] == ["2001:db8:64::/96"]
+
+
+class TestAnUpgrade:
+    @pytest.fixture
+    def daemons(self, tmp_path):
+        """The tap says that it has another version."""
+        shutil.copy(BIN / "refract-relay", tmp_path)
+        tap = shutil.copy(BIN / "refract-tap", tmp_path / "refract-tap")
+        version = subprocess.check_output([tap, "--version"]).split()[-1]
+        ours = b"(?<!LIBBPF_)" + re.escape(version) + b"(?=\0)"
+        tap.write_bytes(re.sub(ours, b"9" + version[1:], tap.read_bytes()))
+        return tmp_path
+
+    def test_status_asks_nothing_whose_answer_an_older_node_would_refuse(self, ctl):
+        ctl("apply")
+        assert len({node["version"] for node in json.loads(ctl("status", "--json"))["nodes"]}) == 2
+        assert "NAT" not in ctl("status")

@@ -80,7 +80,13 @@ void print_decoys(const io::Json& rows) {
 }
 
 // Relays that were listed with no such statement serve, and detect only some NATs.
-void ask_about_nats(const config::Fleet& fleet) {
+void ask_about_nats(const config::Fleet& fleet, const std::vector<NodeStatus>& nodes) {
+  // In the middle of an upgrade, the older nodes would refuse a fleet file with the answers.
+  if (std::ranges::any_of(nodes, [](const NodeStatus& node) {
+        return node.state != "down" && node.version != REFRACT_VERSION;
+      })) {
+    return;
+  }
   const auto ask = [&](auto statement, const char* question, const char* setting) {
     std::vector<std::string> names;
     for (const config::Relay& relay : fleet.relays) {
@@ -154,7 +160,7 @@ void add_status(CLI::App& app) {
       warn_of_untapped_links(nodes);
       warn_of_old_profiles(files, files.fleet());
       note_older_version(files, files.fleet());
-      ask_about_nats(files.fleet());
+      ask_about_nats(files.fleet(), nodes);
     }
   });
 }
