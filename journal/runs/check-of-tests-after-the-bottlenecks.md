@@ -18,7 +18,7 @@ The product was changed for none of these, so the first three are losses that st
 ## New excuses and figures
 
 - **A visit's own long pauses.** A pause of up to 12 s, with the slack of 13, excuses nothing beyond the old 25 s, so the older parts are judged as before.
-  One gap is left: a real decoy that closes after 25 s of silence passes, even if its script would have closed much later.
+  One gap is left: a real decoy that closes after 25 s of silence passes, even if its script would have closed much later. That has since been closed: the silence must last as long as the script's last pause, less the 13 s.
   The judge would also have crashed on two flows that match one line of a client's log, if only one was silent. That is mended.
 - **`bench peak`** left a chat that hung with no error out of its bound on late errors. Such a chat now fails the run.
 

@@ -9,7 +9,7 @@ from lab.promises.closes import Closes
 from lab.promises.history import NEVER, SECOND, History, closed, first, key_of
 from lab.promises.judge_orphans import judge_deposed, judge_orphan
 from lab.promises.judge_packets import count_marks_of_loss, tells
-from lab.promises.pauses import Script, Silence, first_stall
+from lab.promises.pauses import Script, Silence, first_stall, waited_for_idle_timer
 from lab.promises.record import Record, Row
 from lab.promises.verdict import Verdict
 
@@ -65,7 +65,7 @@ def _without_own_pauses(flow: Row, script: Script, is_relays: bool) -> Row:
         del events["client_gave_up"]
     # Under HTTP/2 a GOAWAY ends the silence, just before the close.
     closed_after = first(flow, "server_alert", "server_fin") - last.until_ns
-    timed_out = script.server_closes_first and 0 <= closed_after < SECOND
+    timed_out = waited_for_idle_timer(silences, script) and 0 <= closed_after < SECOND
     return {**flow, "events": events, "timed_out": timed_out}
 
 

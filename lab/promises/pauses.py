@@ -50,6 +50,14 @@ def scripts(lab: Lab, flows: Iterable[Logged]) -> dict[Logged, Script]:
     return found
 
 
+def waited_for_idle_timer(silences: list[Silence], script: Script) -> bool:
+    """Whether the last silence was as long as the pause before the script's close. The server's
+    bare ACKs may have cut it into several."""
+    last = silences[-1]
+    since = min(each.since_ns for each in silences if each.offset == last.offset)
+    return script.server_closes_first and last.until_ns - since >= script.pauses[-1][1] - _SLACK_NS
+
+
 def first_stall(silences: list[Silence], script: Script, is_relays: bool) -> Silence | None:
     """The first that is no pause of the script. A real decoy's answers need not have the recorded
     sizes, so only a relay's pause must come at the very place."""

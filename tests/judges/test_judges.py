@@ -498,6 +498,13 @@ PAUSE = [12 * S, 87 * S, 9000, True]
      ["broken_fallback"]),
     ("refused", IDLED, [PAUSE], Script([(20_000, 75 * S)], False), ["broken_fallback"]),
     ("refused", IDLED, [PAUSE], Script([(20_000, 30 * S)], True), ["broken_fallback"]),
+    ("refused", IDLED, [PAUSE], Script([(9000, 90 * S)], True), ["broken_fallback"]),
+    ("refused", IDLED, [[61 * S, 87 * S, 9000, True]], Script([(9000, 75 * S)], True),
+     ["broken_fallback"]),
+    ("refused", IDLED, [[12 * S, 57 * S, 9000, True], [57 * S, 87 * S, 9000, True]],
+     Script([(9000, 75 * S)], True), []),
+    ("refused", IDLED, [[12 * S, 57 * S, 8000, True], [57 * S, 87 * S, 9000, True]],
+     Script([(9000, 75 * S)], True), ["broken_fallback"]),
 ])
 def test_only_its_own_script_excuses_a_long_silence(kind: str, events: Row, silences: list[Any],
                                                     script: Script, expected: list[str]) -> None:
