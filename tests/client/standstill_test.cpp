@@ -79,6 +79,16 @@ TEST_P(CrowdedUser, ItsUploadsOfSomeKilobytesArriveWithinAMinute) {
 
 INSTANTIATE_TEST_SUITE_P(Standstill, CrowdedUser, testing::Range<uint64_t>(1, 4));
 
+TEST(IdleConnections, LeaveABusyUserRoomAtTheOnlyDecoy) {
+  World world({site({.upload = 1000, .download = 80'000, .keep_alive = 100s})});
+  world.run(5s);
+  BusyUser user(world, 4, 1);
+  world.run(90s);
+  EXPECT_GT(user.whole, 10);
+  EXPECT_EQ(user.cut, 0);
+  KNOWN_BUG(3961, { EXPECT_EQ(user.stood_for(1min), 0); });
+}
+
 class UploadInLine : public ClientTest {
  protected:
   UploadInLine() : ClientTest({}, {feed(), photos()}) {

@@ -147,6 +147,13 @@ TEST_F(DoubtedStart, TheFlowGoesOnOnceItsClientSpeaks) {
   EXPECT_EQ(answer.ack, tcp::parse_segment(request).value().end());
 }
 
+TEST_F(DoubtedStart, TheSuccessorsFirstPacketSkipsNoIpId) {
+  ASSERT_TRUE(passed_within(3s).empty());
+  heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck, Bytes(1)));
+  const tcp::Header answer = passed_within(100ms).at(0);
+  KNOWN_BUG(3960, { EXPECT_EQ(static_cast<uint16_t>(answer.ip_id - last.ip_id), 1); });
+}
+
 TEST_F(DoubtedStart, AClientIsResetOnceTheSuccessorHasGivenUp) {
   while (heir.peek(Kind::kRelease).empty() && heir.now < rig.now + 1h) {
     ASSERT_TRUE(passed_within(1s).empty());

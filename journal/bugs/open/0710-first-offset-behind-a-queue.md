@@ -36,3 +36,8 @@ In the commit "Try leads for bugs 540, 710, 1383 and 1507", a relay leaves such 
 | And if either of its taps is over 80 ms away | 17,402 | 3,525 | 0 |
 
 Those runs no longer show the bug, nor do 400 with every kind of fault. So both rules had a cost and no gain that could be measured, and neither mends the offset behind a queue that stands. They were undone.
+
+## In the lab
+
+`lasting` 630638 had three `too_soon` beside 17,958 handoffs, by 1.1 to 2.6 ms, on a machine that was busy with builds. Each flow had a successor that had run for under 60 ms when it claimed, and so had few pings to go by.
+That fits this bug, but the record does not say which packet was early.

@@ -2,20 +2,28 @@
 
 **Found by** the promise check, on seed 419263.
 
-**How it showed.** As one `old_epoch` in `overlapping` 419263, and one flow with a break in its headers in `crashes` 419264. In the first, the owner was paused for 1 s and woke 3 ms after the successor's claim. A packet 0.5 s later skipped an IP ID. The flow ended normally.
+**How it showed.** As one `old_epoch` in `overlapping` 419263, and one flow with a break in its headers in `crashes` 419264. In the first, the owner was paused for 1 s and woke 3 ms after the successor's claim. A packet 0.5 s later skipped an IP ID. The flow ended normally. No capture was kept.
 
-**Cause.** Not traced. The first resembles bug 1429, and its trail shows no packet of the deposed relay itself. The second was not read.
+**No packet of the deposed relay passed.** Such a packet has an IP ID that the successor uses too, so the count would repeat or go back. It only skipped. The judge calls any break after a pause `old_epoch`.
 
-**A second look** did not reproduce it. In two labs that only paused relays, for about 1 s each, 1,060 flows were taken from a paused relay, and none skipped an IP ID afterwards. One lab also moved routes. The other woke the relay as a gate offered its flows. Both had three cores, and every Emit was captured. No capture of the first case was kept.
+**The likely cause is [bug 3960](3960-a-doubting-successor-skips-ip-ids.md):** a successor that has just started holds back its first packets, and their IP IDs are gone. The simulator plays the first case in virtual time:
 
-By reading, the first case is the race of bug 1429, and no packet of the deposed relay passed:
+```sh
+refract-sim --seed 7150 --loss 0 --quiet 30 --busy 6 --users 8 --fault-gap 250 --trace 365 \
+  --faults kill-relay,pause-relay,pause-relay,pause-relay,wipe-tap
+```
 
-- Such a packet has an IP ID that the successor uses too, so the count would repeat or go back. It only skipped.
-- The pause's end is noted after the signal has been sent, so the relay may have been awake at the claim.
-- That race shows on the successor's first packet, which can come 0.5 s later if the visit pauses.
+| Seconds | What happens |
+|---|---|
+| 4.40 | The owner is paused. Its last packet had the IP ID 32185 |
+| 4.45 to 5.30 | Another relay restarts, and two taps are wiped, but not the gate |
+| 5.41 | That relay claims the flow, 1.01 s after the pause began. It has the gate drop its first packet |
+| 5.66 | The client has tried again, and hears the IP ID 32187 |
 
-A loss that the successor plays on purpose would look the same, since the judge excuses a skip only by a cut. Neither lab played one. To tell the two apart, the check must keep each Emit's sender, epoch and IP ID.
+The claim comes after 1 s since a paused relay's kernel still answers the gate. So in the lab, whose longest pauses are 1 s, it is no coincidence that the owner woke just then.
+In 201 such runs, at least nine flows skipped an IP ID after they were taken from a paused relay. Two were read, and both went so. With kills alone the same rule made all three skips of 24 runs, which fits the second case.
 
-**Fix.** None has been tried.
+**A wrong guess.** Two labs that only paused relays did not reproduce it, in 1,060 successions. Neither had a relay that had just started, so neither could. The case was then put down to the race of [bug 1429](1429-deposed-relay-suspected.md).
+That race, or a loss that the successor played on purpose, would leave the same record. So the cause of these two flows cannot be proved.
 
-**Test.** None. `./run bench promises --again` has the seeds.
+**Test.** That of bug 3960.
