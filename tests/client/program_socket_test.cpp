@@ -37,6 +37,19 @@ TEST_F(ProgramSocketTest, SeesEachByteThatItsProgramReads) {
   }
 }
 
+// A direct site's reset is sent once. If it is lost, only a probe draws another.
+TEST_F(ProgramSocketTest, ProbesASilentPeerTwiceWithinAMinute) {
+  ProgramSocket ours(accepted.native_handle());
+  ours.keep_alive(true);
+  const auto seconds = [&](int option) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    EXPECT_EQ(getsockopt(accepted.native_handle(), IPPROTO_TCP, option, &value, &size), 0);
+    return value;
+  };
+  EXPECT_LT(seconds(TCP_KEEPIDLE) + seconds(TCP_KEEPINTVL), 60);
+}
+
 TEST_F(ProgramSocketTest, SeesAFinThatWaitsBehindItsProgramsBytes) {
   ProgramSocket ours(accepted.native_handle());
   program.non_blocking(true);

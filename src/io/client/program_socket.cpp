@@ -11,6 +11,8 @@ namespace {
 // A close() looks like a half-close, until the program's kernel has forgotten the connection a
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
+// If a direct site's reset is lost, two probes can draw another before a minute is over.
+constexpr std::chrono::seconds kQuietBeforeFin{45};
 constexpr Duration kFirstCount = 250ms, kCountInterval = 1s;
 constexpr Duration kRescueInterval = 900ms;
 // A program that cannot be seen may have closed. Each byte that leaves restarts its kernel's clock.
@@ -40,7 +42,7 @@ void ProgramSocket::keep_alive(bool is_read) {
   // A probe that is overdue goes at once, so they begin again only when all has been read.
   const bool lags = !is_read || (quiet_ == 0s && (os::readiness(fd()) & os::kReadable) != 0);
   const bool risks_bytes = os::kResetDestroysInput && lags && !ended();
-  const auto quiet = risks_bytes ? 0s : has_finished() ? kQuietAfterFin : kQuietBeforeProbes;
+  const auto quiet = risks_bytes ? 0s : has_finished() ? kQuietAfterFin : kQuietBeforeFin;
   if (std::exchange(quiet_, quiet) != quiet) {
     os::keep_alive(fd(), quiet);
   }
