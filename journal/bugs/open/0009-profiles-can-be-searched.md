@@ -10,4 +10,4 @@
 
 **Eased for counted sites.** With [counts](../../decisions/counts.md) a visit has other files than its recording. A censor who searched 512 recordings scored 57% on `news` by record lengths, against 68%. Counts go stale as recordings do. A survey's visits [are told from readers'](../../decisions/second-tests.md), with counts or without, and chiefly by such a search.
 
-**Test.** `ArticlesTest.ADrawnVisitIsFoundInTheProfileHardlyMoreOftenThanARealOne`, expected to fail. With 5,000 articles and 300 recorded visits, a lookup of one record's length finds 100 of 100 drawn visits, and 5 of 100 real ones. No test covers staleness, of which [bug 3802](3802-a-busy-nginx-answers-in-other-records.md) is a case.
+**Test.** `ArticlesTest.ADrawnVisitIsFoundInTheProfileHardlyMoreOftenThanARealOne`, expected to fail. With 5,000 articles and 300 recorded visits, a lookup of one record's length finds 100 of 100 drawn visits, and 5 of 100 real ones. Of staleness, only the case of [bug 3802](3802-a-busy-nginx-answers-in-other-records.md) has a test.
