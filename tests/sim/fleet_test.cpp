@@ -40,22 +40,19 @@ TEST(Fleet, KeepsItsPromisesWhileTheFleetFileChangesOrOneWayIsLost) {
 
 // About one such run in seven meets bug 3. That has no fix: no node is left that knows the flow,
 // and its client sends nothing that could be answered. The judge names just those flows so.
+// Their expected failure is test_no_flow_stalls_that_every_node_has_lost.
 TEST(Fleet, KeepsItsPromisesWithOneTap) {
   const auto is_bug_3 = [](const std::string& violation) {
     return violation.find("stalled that every node had lost, and its client only waited") !=
            std::string::npos;
   };
-  bool met_bug_3 = false;
   Scenario scenario = brief({kWipeTap, kPauseRelay, kKillRelay});
   scenario.taps = 1;
   for (; scenario.seed <= 5; ++scenario.seed) {
     Report report = simulate(scenario);
-    met_bug_3 |= std::erase_if(report.violations, is_bug_3) > 0;
+    std::erase_if(report.violations, is_bug_3);
     EXPECT_THAT(report.violations, IsEmpty()) << "seed " << scenario.seed;
     EXPECT_GT(report.counts["handoffs"], 0) << "seed " << scenario.seed;
-  }
-  if (met_bug_3 && !HasFailure()) {
-    GTEST_SKIP() << "expected failure, bug 3: a flow stalled that every node had lost";
   }
 }
 

@@ -26,7 +26,7 @@ its client's segments from an ordinary connection's, nor the decoy's reset from 
 
 **Tests.** `Readiness.*`, `Fleet.KeepsItsPromisesWithOneTap`, `Fleet.AWatchIsHeldIfItsRelayMayHaveSpokenThroughAGateThatWasWiped`, and the model, which no longer assumes that some node remembers.
 `Readiness.AFlowOutlivesTheWipeOfEveryNodeAndDisk` and `test_no_flow_stalls_that_every_node_has_lost` are expected to fail.
-`Fleet.KeepsItsPromisesWithOneTap` passed by luck: 150 runs like its own had 61 such stalls, all with a client that only waited. Those flows, and no others, now make it an expected failure that is not strict.
+`Fleet.KeepsItsPromisesWithOneTap` passed by luck: 150 runs like its own had 61 such stalls, all with a client that only waited. It now excuses those flows, and no others, and leaves them to the strict expected failure.
 
 A second checker (a model) agreed that this stall has no fix: a reset needs the flow's ports and sequence number, no node has them, and the client sends nothing. A relay could keep them in a file, but that lists its users, and would have to be synced
 at every packet to outlast a power cut. The checker added one piece of evidence: the flow must have spoken until the fault, or a stall with another cause would pass for this one. All 54 such stalls in 150 runs had it.

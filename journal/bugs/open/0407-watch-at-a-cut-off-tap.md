@@ -29,7 +29,7 @@ That is the clause `held-watch`, with no wipe. It follows from rule 3, and no re
 **Tests.** `HeldWatch.APlainFlowOutlivesAMoveOntoATapThatMissedItsRelease` is expected to fail, and `HeldWatch.NoDecoyIsHeardAtATapThatMissedTheOwnersNotice` is its twin.
 
 The lab test keeps its faults, load and seed, and no judge has changed. Its run now also records watches, claims, owner notices and releases. A broken fallback that shows all the evidence of this bug, or of
-[bug 14](0014-open-claim.md)'s lost claim, goes to an expected failure that is not strict. Any other fails the test as before. `tests/lab/held_watches.py` has the evidence, and `test_held_watches.py` takes each piece of it away.
+[bug 14](0014-open-claim.md)'s lost claim, is counted apart, and left to those bugs' strict expected failures. Any other fails the test as before. `tests/lab/held_watches.py` has the evidence, and `test_held_watches.py` takes each piece of it away.
 
 A reviewer (a model) found that it also took a message that was lost before the cut, and a flow that had stalled by then. It no longer does. The checker also kept only a flow's first 16 losses,
 so one that went on losing packets after the cut could pass for the bug. It now keeps the last one too.

@@ -13,4 +13,4 @@
 **No fix** was made, and the judge is unchanged. To record behind the deciding step would let a successor miss a packet that passed, and send other bytes in its place.
 A mark for a packet under way, which a claim must wait out, would be exact. It takes a second atomic step for each packet, and the mark that it spares is that of one lost packet.
 
-**Test.** `Staged.ARelayThatWakesAsItIsDeposedLeavesNoMark`. `Race.AGateRecordsNoPacketThatASuccessorsClaimStops` is expected to fail, though not in every run.
+**Test.** `Staged.ARelayThatWakesAsItIsDeposedLeavesNoMark`. `Race.AGateRecordsNoPacketThatASuccessorsClaimStops` is the expected failure. It needs no luck: the flow's entry is read-only, and the claim runs in the handler of the fault that the packet's first write causes.
