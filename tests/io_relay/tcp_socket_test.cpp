@@ -1,10 +1,13 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include "io/system/clock.hpp"
 #include "io_relay/loopback.hpp"
+#include "known_bug.hpp"
 
 namespace refract::io {
 namespace {
@@ -40,6 +43,18 @@ struct TcpSocketTest : testing::Test, relay::Socket::Listener {
     const ssize_t count = recv(theirs.get(), room.data(), room.size(), 0);
     return count < 0 ? -errno : count;
   }
+  // Or -1.
+  [[nodiscard]] int our_descriptor() const {
+    for (int fd = 0; fd < 1024; ++fd) {
+      sockaddr_in6 peer{};
+      socklen_t size = sizeof peer;
+      getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size);
+      if (ntohs(peer.sin6_port) == local_endpoint(server.get()).port) {
+        return fd;
+      }
+    }
+    return -1;
+  }
   void reset_theirs() {
     const linger at_once{.l_onoff = 1};
     setsockopt(theirs.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
@@ -73,6 +88,25 @@ TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {
   EXPECT_TRUE(heard);
 }
 
+// The kernel doubles its wait after each lost try, so the next comes as long after the outage as
+// that had lasted. This one has a fifth of the length that makes a stream wait for a minute.
+TEST_F(TcpSocketTest, SendsAgainSoonAfterAnOutage) {
+  constexpr uint32_t kDoublings = 6;
+  establish();
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog outage{1, &drop};
+  ASSERT_EQ(setsockopt(theirs.get(), SOL_SOCKET, SO_ATTACH_FILTER, &outage, sizeof outage), 0);
+  ASSERT_EQ(ours->write(as_bytes("ask")), 3);
+  tcp_info info{};
+  for (socklen_t size = sizeof info; info.tcpi_backoff < kDoublings;) {
+    poller.wait(boot_now() + 10ms);
+    ASSERT_EQ(getsockopt(our_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+  }
+  ASSERT_EQ(setsockopt(theirs.get(), SOL_SOCKET, SO_DETACH_FILTER, &outage, sizeof outage), 0);
+  pollfd arrival{.fd = theirs.get(), .events = POLLIN};
+  KNOWN_BUG(3493, { EXPECT_EQ(poll(&arrival, 1, 2000), 1); });
+}
+
 TEST_F(TcpSocketTest, ReadsOnAfterItsOwnFin) {
   establish();
   EXPECT_EQ(ours->write(as_bytes("ask")), 3);
@@ -96,16 +130,7 @@ TEST_F(TcpSocketTest, CountsWhatWaitsToBeRead) {
 
 TEST_F(TcpSocketTest, ItsProbesOutlastTheLongestOutage) {
   establish();
-  const auto peer_port = [](int fd) {
-    sockaddr_in6 peer{};
-    socklen_t size = sizeof peer;
-    getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size);
-    return ntohs(peer.sin6_port);
-  };
-  int fd = 0;
-  while (peer_port(fd) != local_endpoint(server.get()).port) {
-    ASSERT_LT(++fd, 1024);
-  }
+  const int fd = our_descriptor();
   const auto patience = [&] {
     const auto option = [&](int name) {
       int value = 0;

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise, takewhile
 
@@ -196,6 +197,30 @@ def test_a_lost_answer_that_the_system_calls_a_denial_is_asked_again(command, tm
             while select.select([resolver], [], [], 4)[0]:
                 resolver.recv(512)
             assert any(is_asked() for _ in range(120))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2026: the pause is a minute")
+def test_a_resolver_that_has_failed_twice_is_soon_asked_for_the_nat64_again(command, tmp_path):
+    with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
+        def fail_searches(count, seconds):
+            """Returns whether so many came in time. The tries of one search share their query."""
+            deadline = time.monotonic() + seconds
+            while len(queries) < count and time.monotonic() < deadline:
+                with ask_proxy(b"CONNECT blocked.example:443 HTTP/1.1"):
+                    if select.select([resolver], [], [], 1)[0]:
+                        query, asker = resolver.recvfrom(512)
+                        server_failure = query[:2] + b"\x81\x82" + query[4:]
+                        resolver.sendto(server_failure, asker)
+                        queries.add(query)
+            return len(queries) == count
+
+        queries = set()
+        run("ip address add 2001:db8::2 dev lo nodad".split())
+        resolver.bind(("::1", 53))
+        with client(command, tmp_path, *with_resolver(tmp_path, "::1")):
+            if not (select.select([resolver], [], [], 60)[0] and fail_searches(2, 120)):
+                pytest.fail("the client did not search twice")
+            assert fail_searches(3, 15)
 
 
 def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tmp_path):

@@ -19,7 +19,7 @@
 One of the last six passed every test, with a page of 19.9 s and 68 flows of the 69 allowed, and its neighbours failed. That is the seed's luck, so none was kept: all add half or more to the load of a station that refuses nearly everything.
 A page takes 20 to 50 flows there, so at the allowed rate the slowest need about 20 s whatever the pause. The lead is a scheduler that gets more from each flow while flows are scarce.
 
-**Test.** `BackOffTest.AnAdmittedUsersPagesLoadWhileHalfOfItsFlowsAreRefused`, expected to fail: half of ten pages miss 20 s. The model refuses at random, where a real shard spares users with under four flows until it is 7 ms late.
+**The first test** refused half of an admitted user's flows, and half of ten pages missed 20 s. The model refuses at random, where a real shard spares users with under four flows until it is 7 ms late.
 
 **Since then** [seats](../../decisions/seats.md) have replaced the limit of four flows, so that an overloaded shard seldom refuses an admitted user's flow. The test still fails: its relay refuses flows and tells of no seat, as one does that is very late, or whose `max_flows` is less than one page takes.
 

@@ -17,6 +17,6 @@ No bound can hold while relays refuse probes: the client then sees just what it 
 
 A relay that is merely full [now greets probes](../fixed/0346-full-relays-do-not-say-that-a-tunnel-is-gone.md). What still refuses them is a lost race, lateness, a lack of memory or of spare flows, and the limit on a source or a decoy.
 
-**Test.** `Client.AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse`. Its site sends no tickets: with them both records came in one packet, and the test passed without the fix. `*ThoughTheOthersRefuseItsProbes` is an expected failure. The seed is in `bench promises --again`.
+**Test.** `Client.AStreamFailsSoonAfterItsRelayIsKilledThoughAnotherTunnelIsInUse`. Its site sends no tickets: with them both records came in one packet, and the test passed without the fix. `*ThoughTheOthersRefuseItsProbes` is an expected failure. The seed is in `bench promises --again`.
 
 **Beside starved relays.** Those refused the probes for their lag, and [now greet them](../../decisions/waiting-pages.md#a-crash-at-60-of-capacity). One that its own work makes that late still refuses.

@@ -7,4 +7,4 @@
 **Tried.** In virtual time, the loss of power was swept from 300 ms before a stream's opening to 900 ms after it. Every stream was confirmed, and only those failed that the dying relay had dialled.
 That fits the earlier guess: the relay confirmed the stream, and its last ACK of the handshake was lost with it. A crash may end such a stream. The seed was not run again, and the judge is unchanged.
 
-**Test.** `Client.AStreamThatOpensAsItsRelayLosesPowerFailsOnlyIfThatHadConfirmedIt`.
+**Test.** `Client.AStreamThatOpensAsItsRelayLosesPowerFailsOnlyIfThatHadConfirmedIt` passes. There is no expected failure, since no fault is known that could be staged.

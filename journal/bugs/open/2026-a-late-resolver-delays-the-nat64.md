@@ -8,4 +8,4 @@
 
 **Not fixed.** The fix of bug 1125 ends the queries after an answer, but not after silence. Shorter pauses would let a censor who drops this one name draw a steady stream of them, so they stay.
 
-**Test.** None yet.
+**Test.** `test_a_resolver_that_has_failed_twice_is_soon_asked_for_the_nat64_again` is the expected failure. To be short, it stops at the second pause, which is a minute.

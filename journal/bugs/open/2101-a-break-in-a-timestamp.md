@@ -6,7 +6,7 @@
 
 **Cause.** Not traced. No tap's capture has a backplane message in the 4 s before, so a stall may have held the packet for longer than the checker's 2 s. But those captures are sparse, and the links reported no frame over 1.05 s late.
 
-**Test.** None.
+**Test.** None, since the cause is unknown. A relay that is stopped for over 2 s might send such a packet, but a test of that would only stage a guess.
 
 `taps` 736403 had three more `header_break` at 58f56b36, on shared cores. The one that was read was also a timestamp, on a first owner's packet.
 
