@@ -129,6 +129,6 @@ One run of `./run bench ways_in --seed 8802`, on the five decoys and the good li
 | Tor's start; 100 KB; 5 MB | 3.4; 0.6; 1.9 | 3.3; 0.6; 2.1 | 4.8; 1.5; **12.4** | 4.1; 1.3; **13.2** | 5.2; 1.9; **10.0** | 3.6; 0.9; **11.1** |
 
 The way in makes no difference. **The worst gap is a download through Tor, at five to seven times the direct time, and it is not mended.** The likely cause is that Tor keeps only a small window in sight,
-so that its first 2.4 MB count as a slow page. That was not traced, and the old guesses were not timed.
+so that its first 2.4 MB count as a slow page. That was not traced, and the old guesses were not timed. It is [bug 4001](../bugs/open/4001-a-download-through-tor-is-slow.md).
 
 The HTTP user's host had only IPv6, and there apt refuses to resolve `127.0.0.1`. On a host with IPv4, `apt update` took 4 s by HTTP. The benchmark now gives that host to the whole device, and has not been run since.

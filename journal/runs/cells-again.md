@@ -86,6 +86,7 @@ No decoy was heard and no byte was wrong in any run that was judged. A's edge wa
 | Beside C: 8 cells on the worst hosts | 22,630 | None too soon. 1 break in headers |
 | C | 24,934 | None too soon. 65 breaks in a timestamp, 20 ordinary flows that missed packets, 12 `silent_cut`, 2 `long_wait`, 4 bare resets and 1 broken fallback |
 
-In C, 64 of the breaks and all of the harm came after the crash, in a fleet that had already collapsed. 63 of the breaks were not the real decoy's. None was traced, and they are listed under bug 2101.
+In C, 64 of the breaks and all of the harm came after the crash, in a fleet that had already collapsed. 63 of the breaks were not the real decoy's. None was traced, and the records are gone.
+The breaks are listed under bug 2101, the harmed flows under 1427, the 14 waits under 2301, and the rest under 1527.
 
 These runs took about 710 core-hours.

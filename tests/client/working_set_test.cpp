@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "cover/samples.hpp"
 #include "known_bug.hpp"
 #include "rehearsal/world.hpp"
@@ -488,6 +490,27 @@ TEST(WorkingSet, ANewUserIsServedSoonAfterAMinuteOfRefusals) {
   keep_trying(world, 1min);
   refuse(world, 0);
   KNOWN_BUG(308, { EXPECT_TRUE(loads_page(world, 10s)); });
+}
+
+// A new user can wait for as long after the station has room again.
+Duration longest_pause_at_a_full_station(const Scheduler& scheduler) {
+  constexpr size_t kVisit = 2'500'000;
+  World world({{cover::SampleBuilder({.download = kVisit, .calls = 1}).store()}}, 1, scheduler);
+  world.sites[0].answer_size = kVisit;
+  world.fleet_is_full = true;
+  keep_trying(world, 3min);
+  Duration longest{};
+  Instant next = world.now();
+  for (const Instant dialled : world.dial_times | std::views::reverse) {
+    longest = std::max(longest, std::exchange(next, dialled) - dialled);
+  }
+  return longest;
+}
+
+TEST(WorkingSet, ANewUserWithOneHeavyDecoyKeepsTryingAFullStation) {
+  ASSERT_LT(longest_pause_at_a_full_station({.idle_budget = 1e9}) / 1s, 10);
+  const Duration pause = longest_pause_at_a_full_station({});
+  KNOWN_BUG(4000, { EXPECT_LT(pause / 1s, 10); });
 }
 
 // Twelve sites of one kind, of which the user reaches only the first. One bundle lacks that. The

@@ -9,6 +9,8 @@
 **Relays' packets make it likelier.** Where they share a ring with the link's frames, they fill it, and a shorter stall then loses ordinary frames: 369 of 33,199 in a staged run, and none with a ring each.
 A card has a ring for each processor, so the manual asks for separate processors, and an alert says when they are shared. A cell's tap had one ring, and now has one for each core. See [tap-queues.md](../../decisions/tap-queues.md).
 
+**In a collapsed fleet.** [Eighty cells](../../runs/cells-again.md#the-promises) had 20 ordinary flows that missed packets, all while their machines were overloaded. That fits this bug, but so would a loss in the bed's own links. The records are gone.
+
 **Why it is open.** The tap's program does not run for a frame that finds the ring full, and is not told of one that is dropped after its verdict. An owner could wait for its first bytes to be acknowledged, but no decoy does, so that would mark every flow. The gap is the one that the same drop leaves in an ordinary flow. `refract_tap_link_drops_total{reason="card"}` counts the drops.
 
 **Test.** `HandoffPoint.NoGapShowsIfTheGatesCardDropsTheFirstBytes`, expected to fail. No test overflows a real ring.

@@ -8,4 +8,6 @@
 
 **Since then** such flows are [played](../../decisions/queued-paths.md), and late handoffs [are pressure](../../decisions/room-elsewhere.md). The design load has not been run again with the second.
 
+**On 60 and 80 cells** it carried [744 and 926 at most](../../runs/cells-again.md). The second run's promise check also had 4 bare resets and 1 broken fallback, which were not traced.
+
 **Test.** `BackOffTest.AnAdmittedUsersPagesLoad*` is the expected failure for one such user. `./run bench design_load` shows the whole.

@@ -8,4 +8,6 @@
 
 **Fix.** None has been tried.
 
-**Test.** None. `./run bench promises --again` has the seed.
+**Others that were not traced.** [Eighty cells](../../runs/cells-again.md#the-promises) had 12 `silent_cut` and 2 `long_wait` in a collapsed fleet, of which a third of the relays lost power. Their records are gone, so nothing shows that they share a cause with this one.
+
+**Test.** None, since no cause is known that could be staged. `./run bench promises --again` has the seed.
