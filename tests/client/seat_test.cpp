@@ -172,6 +172,19 @@ TEST_F(SeatTest, StreamsThatWaitLearnOfTheirRelaysDeathAsSoonAsAny) {
   EXPECT_EQ(programs_[page].ending, Ending::kTunnelLost);
 }
 
+// Its destination counts what it has read in `arrived`.
+StreamId open_chat(World& world, size_t& arrived) {
+  world.destination = [&arrived](const auto& tunnel, const tunnel::Event& event) {
+    while (const size_t part = tunnel->peek(event.stream).size()) {
+      tunnel->consume(event.stream, part);
+      arrived += part;
+    }
+  };
+  const StreamId chat = world.client().open({"chat.example", 443}, world.now());
+  EXPECT_TRUE(world.run(40s, [&] { return world.client().writable(chat) > 0; }));
+  return chat;
+}
+
 TEST(SmallSeat, ItsFlowsGoToTheDecoyThatWorksThoughOthersPromiseMoreRoom) {
   for (uint64_t user = 0; user < 4; ++user) {
     World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 30}),
@@ -183,15 +196,8 @@ TEST(SmallSeat, ItsFlowsGoToTheDecoyThatWorksThoughOthersPromiseMoreRoom) {
       other.route = Route::kUntapped;
     }
     size_t arrived = 0;
-    world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
-      while (const size_t part = tunnel->peek(event.stream).size()) {
-        tunnel->consume(event.stream, part);
-        arrived += part;
-      }
-    };
     Client& client = world.client();
-    const StreamId chat = client.open({"chat.example", 443}, world.now());
-    ASSERT_TRUE(world.run(40s, [&] { return client.writable(chat) > 0; }));
+    const StreamId chat = open_chat(world, arrived);
     world.run(10s);
     world.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{Size::kInLine, 3min}.store());
     world.run(5s);
@@ -215,15 +221,8 @@ class HeavyStart : public testing::Test {
     world.sites[0].refused = 1;
     world.sites[2].route = Route::kUntapped;
     size_t arrived = 0;
-    world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
-      while (const size_t part = tunnel->peek(event.stream).size()) {
-        tunnel->consume(event.stream, part);
-        arrived += part;
-      }
-    };
     Client& client = world.client();
-    const StreamId stream = client.open({"chat.example", 443}, world.now());
-    ASSERT_TRUE(world.run(40s, [&] { return client.writable(stream) > 0; }));
+    const StreamId stream = open_chat(world, arrived);
     world.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{Size::kInLine, 3min}.store());
     ASSERT_TRUE(world.run(20s, [&] { return client.has_small_seat(); }));
     world.sites[0].refused = 0;
