@@ -1,1 +1,1 @@
-refract_test(config refract_io_station refract_invitation_packer)
+refract_test(config refract_cover refract_io_station refract_invitation_packer)

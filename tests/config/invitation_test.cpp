@@ -4,8 +4,12 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
+#include <set>
+
 #include "config/bundle_text.hpp"
 #include "config/refusal.hpp"
+#include "cover/sample.hpp"
+#include "io/system/files.hpp"
 
 namespace refract::config {
 namespace {
@@ -29,6 +33,24 @@ std::optional<Flaw> flaw_of(const std::string& text) try {
   return std::nullopt;
 } catch (const BundleError& error) {
   return error.flaw;
+}
+
+// A relay finds a link's visits by their ids, among those that it cuts from its own profiles.
+TEST(Invitation, OfAReleaseHasVisitsThatRelaysStillCut) {
+  const io::Path station = REFRACT_SOURCE_DIR "/tests/operator/released/0.6.0/station";
+  std::set<uint32_t> known;
+  for (const auto& file : std::filesystem::directory_iterator(station / "profiles")) {
+    const auto profile = cover::Profile::parse(as_bytes(io::read_file(file.path())));
+    for (const Bytes& stored : cover::samples_of(profile)) {
+      known.insert(cover::Profile::parse(stored).id);
+    }
+  }
+  const Bundle link = open_bundle(io::read_file(station / "invitation.txt"));
+  ASSERT_EQ(link.decoys.size(), 3);
+  // The last site was counted, so the link has its starter.
+  for (const Bundle::Decoy& decoy : std::span(link.decoys).first(2)) {
+    EXPECT_TRUE(known.contains(cover::Profile::parse(decoy.profile).id)) << decoy.name;
+  }
 }
 
 TEST(Invitation, IsFoundInACopiedMessage) {

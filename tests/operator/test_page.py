@@ -214,6 +214,19 @@ def test_huge_texts_a_file_the_keyboard_a_hung_program_and_an_expired_bundle(des
         assert post(url, "connect")["error"] == "expired"
 
 
+def test_the_folder_of_a_user_whom_a_release_invited_opens_whole(desktop):
+    shutil.copytree(Path(__file__).with_name("released") / "0.6.0/invited", desktop.state)
+    before = contents(desktop.state)
+    # A copy of a share, filed under the link's visit, which the bundle has since replaced.
+    del before[desktop.state / "profiles/a75712768586c3b9.visits"]
+    with desktop.started(before=on_day(STORED_AT["0.6.0"])) as (_, url):
+        status = post(url, "open")["status"]
+        assert [status[key] for key in ("publisher", "cap", "language")] == \
+            [RELEASES["0.6.0"][0], 500_000_000, "fa"]
+        assert "error" not in post(url, "connect")
+    assert contents(desktop.state).items() >= before.items()
+
+
 def test_choices_last_a_failed_start_keeps_the_pin_and_a_wipe_spares_other_files(desktop, tmp_path):
     with desktop.started(before=TODAY) as (_, url):
         assert "error" not in post(url, "connect", text=link(tmp_path, "0.5.0"), publisher=OURS)

@@ -3,11 +3,13 @@
 import json
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from lab.runtime import BIN, SEALED, wait_until
+from lab import runtime
+from lab.runtime import BIN, ROOT, SEALED, wait_until
 from stored_day import on_day
 from test_refractctl import padded
 
@@ -17,13 +19,17 @@ RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
             "0.3.0": ("d165-2d7a-d8b5-4ab1-7e1c-5c9b-ce38-5e53", 2, 3),
             "0.4.0": ("eee1-64f1-6023-f1d0-61c5-3fa7-994a-d47b", 2, 3),
             "0.5.0": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 3),
-            "5b999a08": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 1)}
+            "5b999a08": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 1),
+            "0.6.0": ("e667-e9c4-52d1-4d8b-9834-5a5d-72fa-d510", 2, 4)}
 # Leases took three taps.
 TAPS = dict.fromkeys(RELEASES, 2) | {"0.5.0": 3}
-CLIENTS_PROFILES = {"0.1.0": 2, "0.2.0": 3, "0.3.0": 3, "0.4.0": 3, "0.5.0": 2, "5b999a08": 0}
+WARDENS = dict.fromkeys(RELEASES, 0) | {"0.6.0": 1}
+CLIENTS_PROFILES = {"0.1.0": 2, "0.2.0": 3, "0.3.0": 3, "0.4.0": 3, "0.5.0": 2, "5b999a08": 1,
+                    "0.6.0": 3}
 STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00",
              "0.3.0": "2027-01-06 12:00:00", "0.4.0": "2027-01-08 20:00:00",
-             "0.5.0": "2027-01-09 12:00:00", "5b999a08": "2027-01-10 03:00:00"}
+             "0.5.0": "2027-01-09 12:00:00", "5b999a08": "2027-01-10 03:00:00",
+             "0.6.0": "2027-01-10 12:00:00"}
 
 
 def sealed(release, *command):
@@ -68,7 +74,8 @@ def test_the_station_opens_unchanged(stored):
     publisher, relays, decoys = RELEASES[stored.name]
     assert f"{TAPS[stored.name]} taps, {relays} relays, {decoys} decoys" in ctl(stored, "check")
     assert publisher in ctl(stored, "bundle", "show", "bundle.txt")
-    assert len(json.loads(ctl(stored, "status", "--json"))["nodes"]) == TAPS[stored.name] + relays
+    nodes = json.loads(ctl(stored, "status", "--json"))["nodes"]
+    assert len(nodes) == TAPS[stored.name] + relays + WARDENS[stored.name]
     ctl(stored, "export", "relay0", stored / "relay0")
     assert contents(stored / "station") == before
 
@@ -127,7 +134,7 @@ def remembered_by_tap(stored):
             for line in record.read_text().splitlines() if not line.startswith("port")}
 
 
-@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0", "0.5.0", "5b999a08"], indirect=True)
+@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0", "0.5.0", "5b999a08", "0.6.0"], indirect=True)
 def test_exported_nodes_start_and_take_orders(stored):
     remembered = remembered_by_tap(stored)
     with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=stored,
@@ -145,6 +152,8 @@ def test_exported_nodes_start_and_take_orders(stored):
             return {node["name"] for node in nodes if node["state"] not in ("down", "outdated")}
 
         wait_until(lambda: answering() == {"tap0", "relay0"}, "the nodes")
+        for number in range(WARDENS[stored.name]):
+            order("warden", "remove", f"warden{number}", "--force")
         for number in range(1, TAPS[stored.name]):
             order("tap", "remove", f"tap{number}")
         for words in (["relay", "remove", "relay1"], ["stop"], ["start"], ["key", "retire"]):
@@ -155,8 +164,40 @@ def test_exported_nodes_start_and_take_orders(stored):
     assert remembered_by_tap(stored) >= remembered
 
 
+@pytest.mark.parametrize("stored", ["0.6.0"], indirect=True)
+def test_an_exported_warden_starts_and_takes_orders(stored):
+    def order(*words):
+        return subprocess.run([*on_day(STORED_AT[stored.name]), BIN / "refractctl", *words],
+                              cwd=stored / "station", capture_output=True, text=True).stdout
+
+    def state():
+        nodes = json.loads(order("status", "--json"))["nodes"]
+        return next(node["state"] for node in nodes if node["name"] == "warden0")
+
+    with runtime.sealed():
+        runtime.run("ip address add 198.19.131.1/24 dev lo".split())
+        with subprocess.Popen([BIN / "refract-warden", "--fleet", "warden0/fleet.toml", "--name",
+                               "warden0", "--hook", "none"], cwd=stored) as warden:
+            try:
+                wait_until(lambda: state() == "starting", "the warden")
+                order("set", "relay0", "max_flows", "12345")
+            finally:
+                warden.terminate()
+    assert "max_flows = 12345" in (stored / "warden0/fleet.toml").read_text()
+
+
+@pytest.mark.parametrize("stored", ["0.6.0"], indirect=True)
+def test_a_link_that_the_hook_had_closed_stays_closed(stored):
+    include = stored / "hook/refract.conf"
+    before = include.read_text()
+    subprocess.run([sys.executable, ROOT / "packaging/refract-bird-hook", "hook.toml", "--write"],
+                   cwd=stored / "hook", check=True)
+    assert "# link tap1 closed" in before and include.read_text() == before
+
+
 @pytest.mark.parametrize("stored, mark", [("0.4.0", "c25c728040d45ba4"),
-                                          ("0.5.0", "b0de52368471f74e")], indirect=["stored"])
+                                          ("0.5.0", "b0de52368471f74e"),
+                                          ("0.6.0", "7380f5b049b1eb17")], indirect=["stored"])
 def test_a_change_keeps_the_folders_history_and_its_opt_out(stored, mark: str) -> None:
     def state():
         name, rest = (stored / "station/state.txt").read_text().split("\n", 1)
