@@ -228,6 +228,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The final check of 0.5.0](runs/final-check-of-050.md)
 - [A record of 0.5.0, and leads](runs/leads-after-050.md)
 - [A newcomer's trial of the guides](runs/newcomer-trial.md)
+- [A newcomer tries the manual](runs/newcomer.md)
 - [The last promise check of version 0.4.0](runs/promise-check-of-040.md)
 - [A record of clients under faults, after errors were made final](runs/record-after-final-errors.md)
 - [A record of clients under faults, after the work on bottlenecks](runs/record-after-the-bottlenecks.md)

@@ -144,6 +144,11 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3830: in a crisis, chats on heavy decoys fill the backplane (open)](open/3830-chats-on-heavy-decoys-fill-the-backplane.md)
 - [Bug 3861: a plain upload gets an error page (open)](open/3861-a-plain-upload-gets-an-error-page.md)
 - [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
+- [Bug 3960: a successor that doubts the first bytes skips IP IDs (open)](open/3960-a-doubting-successor-skips-ip-ids.md)
+- [Bug 3961: idle connections use up a user's only decoy (open)](open/3961-idle-connections-use-up-a-decoy.md)
+- [Bug 3962: a take-back during a handshake counts as an unwatched handoff (open)](open/3962-a-take-back-during-a-handshake.md)
+- [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
+- [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 
 ## Fixed
 
@@ -877,4 +882,5 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)
 - [Bug 3920: a flow closed instead of sending its offer](fixed/3920-a-flow-closed-instead-of-sending-its-offer.md)
+- [Bug 3963: a direct site's lost reset took just over a minute (fixed)](fixed/3963-a-lost-reset-took-a-minute.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
