@@ -114,6 +114,15 @@ def test_a_running_tap_is_left_alone(rig: Rig, flags: list[str]) -> None:
     assert_unharmed(rig.play("tap", **LIGHT))
 
 
+@pytest.mark.parametrize("flag", ["--check", "--detach"])
+def test_a_wrong_pin_folder_is_named(rig: Rig, flag: str) -> None:
+    wrong = station.state_dir(rig.lab, rig.tap).with_name("wrong")
+    done = rig.lab.run(rig.tap, [BIN / "refract-tap", "--fleet", fleet.fleet_file(rig.lab),
+                                 "--name", rig.tap.name, "--pin-dir", wrong, flag],
+                       capture_output=True, text=True)
+    assert done.returncode == 1 and f"not pinned in {wrong}" in done.stderr
+
+
 def test_the_check_names_all_that_the_host_lacks(rig: Rig) -> None:
     assert tap_command(rig, "--check").returncode == 0
     argv = [BIN / "refract-tap", "--fleet", fleet.fleet_file(rig.lab), "--name", rig.tap.name,

@@ -48,12 +48,14 @@ int main(int argc, char** argv) {
     if (only_detach) {
       const io::Descriptor lock = io::lock_folder(pin_folder);
       io::detach(pin_folder);
+      io::refuse_other_programs(pin_folder, self);
       return;
     }
     io::check_host(self, pin_folder);
     if (only_check) {
       io::check_kernel();
       io::running_maps(pin_folder, self);
+      io::refuse_other_programs(pin_folder, self);
       const io::Path record = io::RecordFile::path_of(files, self);
       io::RecordFile(record).record().set_sides(io::sides_of(self, io::devices_of(self)));
       io::check_as_unit(files, fleet, self, {record});

@@ -1,8 +1,10 @@
 #include "io/tap/attachment.hpp"
 
 #include <bpf/bpf.h>
+#include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <linux/if_link.h>
+#include <net/if.h>
 #include <sys/file.h>
 
 #include <thread>
@@ -162,6 +164,19 @@ void note_link_mtu(const Devices& devices, const Maps& maps) {
   const size_t mtu = std::min(devices[0].mtu(), devices[1].mtu());
   raw::poke(maps.shared().longest_frame,
             static_cast<uint16_t>(mtu + frame::kEthernetSize + kOneVlanTag));
+}
+
+void refuse_other_programs(const Path& folder, const config::Tap& tap) {
+  for (const std::string& port : {tap.client_interface, tap.decoy_interface}) {
+    const uint32_t index = if_nametoindex(port.c_str());
+    uint32_t program = 0;
+    if (index != 0 && index != linked_to(folder, 0) && index != linked_to(folder, 1) &&
+        bpf_xdp_query_id(static_cast<int>(index), 0, &program) == 0 && program != 0) {
+      throw Error(
+          "{} has an XDP program that is not pinned in {}: give its --pin-dir, or remove it", port,
+          folder.string());
+    }
+  }
 }
 
 void detach(const Path& folder) {

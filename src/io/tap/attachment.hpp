@@ -33,6 +33,9 @@ void attach_again(const Path& folder, const Device& device, uint32_t interface, 
 // Tells the data path how long a frame the link ports take now.
 void note_link_mtu(const Devices& devices, const Maps& maps);
 
+// Throws if a link port has an XDP program that is not pinned in this folder.
+void refuse_other_programs(const Path& folder, const config::Tap& tap);
+
 // Takes the data path off the link, which stops forwarding, and forgets all state.
 void detach(const Path& folder);
 
