@@ -32,7 +32,7 @@ It did not try the packages, the systemd units, `roll`, Firefox or a survey of f
 
 ## What the programs did badly
 
-None of these was changed in this trial.
+The first, fourth and fifth were mended afterwards: the advice now excepts an opt-out, and both flags name a program that is pinned elsewhere. The guide explains the second. The third needs a damaged installation.
 
 1. `decoy survey` of a site that has opted out ends with "this machine could not judge 1 site(s) ... if one is gone for good, run `refractctl decoy remove`". That command takes the opt-out out of the bundle.
 2. The safe Chromium opens with a bar that calls `--host-resolver-rules` an unsupported flag, and warns about stability and security.

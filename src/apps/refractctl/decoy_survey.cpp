@@ -537,7 +537,7 @@ void survey_sites(const io::FleetFiles& files, SurveyCommandOptions options) {
   if (const size_t count = std::ranges::count_if(jobs, &Job::unjudged); count > 0) {
     throw Error(
         "this machine could not judge {} site(s), so they are left as they were; if one is gone "
-        "for good, run `refractctl decoy remove`",
+        "for good and has not opted out, run `refractctl decoy remove`",
         count);
   }
   if (by_name && working < jobs.size()) {

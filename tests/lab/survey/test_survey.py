@@ -196,6 +196,7 @@ def test_a_survey_stops_at_an_opt_out(operator: Operator, tmp_path: Path) -> Non
         said = survey.result()
     assert log.read_text().count("\n") <= requests + 1, "one may have been under way"
     assert f"{name} has opted out" in said
+    assert "decoy remove" not in said.replace("not opted out, run `refractctl decoy remove", "")
 
 
 def test_a_listed_profile_of_an_earlier_release_can_be_probed(operator: Operator,
