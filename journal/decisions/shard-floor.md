@@ -102,7 +102,7 @@ The runs waited 15 s for the last loads, where the benchmark waits 25. In each, 
 | 38105 | 5b999a08 | 27.6 | 1.97 | 1.93 | 4.4 | 31.4 | 43 | 5.8 |
 | | 22fa0640 | 27.2 | **2.60** | 1.74 | 0.8 | 31.5 | 42 | 6.4 |
 
-A page costs the shard no more. **But in both disturbed pairs the later relay's pages were a third slower or more**, with 12 to 14% less cover, as in the pair at 33 offered above. That looks like earlier rationing, and was not traced.
+A page costs the shard no more. **But in both disturbed pairs the later relay's pages were a third slower or more**, with 12 to 14% less cover, as in the pair at 33 offered above. That looked like earlier rationing, and [was traced later](stalls-are-not-load.md).
 With seed 38103 both lost a ninth of their flows as `watch_late`, which was not traced either.
 
 | Surveyed sites, 22fa0640 | Seed | Offered; carried | Median against direct | Wire | Flows a page | Shards' cores | Bursts over 0.5 ms late, % | Unfinished |

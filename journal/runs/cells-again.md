@@ -73,7 +73,7 @@ The cells' work rose by 60% for the whole outage, since the dead relays' users p
 ## A slowdown that was not traced
 
 Sound cells took 3.1 to 3.2 s a page in A, and 3.8 to 4.1 s in B, with 8% less cover. The one forecast was the first suspect, but it made no difference in virtual time or on one machine.
-Three lone cells beside C ran the relay from before 0b8c6245, from it, and the newest. Their best phases took 3.8, 4.0 and 3.5 s, and their hosts' noise hid any difference. It is [bug 3801](../bugs/open/3801-pages-slow-more-on-a-disturbed-host.md).
+Three lone cells beside C ran the relay from before 0b8c6245, from it, and the newest. Their best phases took 3.8, 4.0 and 3.5 s, and their hosts' noise hid any difference. It is [bug 3801](../bugs/fixed/3801-pages-slow-more-on-a-disturbed-host.md).
 
 ## The promises
 

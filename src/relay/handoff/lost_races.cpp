@@ -6,6 +6,11 @@ namespace refract::relay {
 namespace {
 
 constexpr Duration kSlow = 2ms;
+// A queue stands if every watch has been `kQueued` late for `kStanding`.
+constexpr Duration kQueued = 10ms;
+constexpr Duration kStanding = 25ms;
+// On a full link most losses are in such a queue, and on a stalling host fewer than one in ten.
+constexpr double kMostLostForOneInQueue = 3;
 constexpr Duration kMemory = 1s;
 // A few lost races say little, so this many won ones are added.
 constexpr double kPrior = 10;
@@ -21,19 +26,30 @@ constexpr double kLight = 0.4;
 
 }  // namespace
 
-void LostRaces::add(bool is_lost, Duration watch, Instant now) {
-  calm_watch_.add(watch, now);
+void LostRaces::add(bool is_lost, Duration watch, Instant stored) {
+  calm_watch_.add(watch, stored);
+  const Duration late = watch - calm_watch_.value(watch);
   races_ += 1;
-  lost_ += is_lost && watch > calm_watch_.value(watch) + kSlow ? 1 : 0;
+  lost_ += is_lost && late > kSlow ? 1 : 0;
+  if (late <= kQueued) {
+    unqueued_at_ = std::max(unqueued_at_, stored);
+    queued_since_ = queued_since_ > stored ? queued_since_ : kNever;
+  } else if (stored > unqueued_at_) {
+    queued_since_ = std::min(queued_since_, stored);
+    lost_in_queue_ += is_lost && stored - queued_since_ >= kStanding ? 1 : 0;
+  }
 }
 
-double LostRaces::share() const { return lost_ / (races_ + kPrior); }
+double LostRaces::share() const {
+  return std::min(lost_, kMostLostForOneInQueue * lost_in_queue_) / (races_ + kPrior);
+}
 
 void LostRaces::review(uint64_t bytes, bool are_seats_exhausted, Instant now) {
   const Duration elapsed = now - std::exchange(reviewed_, now);
   const auto kept = [&](Duration memory) { return std::exp(-1.0 * elapsed / memory); };
   races_ *= kept(kMemory);
   lost_ *= kept(kMemory);
+  lost_in_queue_ *= kept(kMemory);
   bytes_ =
       bytes_ * kept(kMemory) + static_cast<double>(bytes - std::exchange(counted_bytes_, bytes));
   most_bytes_ = std::max(bytes_, most_bytes_ * kept(kSlowly));
