@@ -195,5 +195,49 @@ TEST(Voice, SendsNoByteTwiceInTheBurstAfterAPause) {
   EXPECT_EQ(repeats, 0);
 }
 
+// Bug 3980. The client's records are under a key of that tunnel.
+TEST_F(VoiceTest, AVisitGoesOnIfItsTunnelEndsDuringTheClaim) {
+  constexpr Duration kUnusedLife = 50s;
+  const Instant expiry = rig.now + kUnusedLife;
+  listen(20ms);
+  tunnel::Lane first(tunnel::Role::kClient, talk.tag.secret);
+  tls::RecordSplitter splitter;
+  ByteView rest = talk.heard().subspan(handoff_at);
+  for (size_t offset = handoff_at; !first.greeting();) {
+    const ByteView record = splitter.next(rest).value();
+    first.open(offset, record, rig.now);
+    offset += record.size();
+  }
+  talk.from_client({}, tcp::kRst, Kind::kDiverted);
+
+  rig.wait(expiry - 8 * Conversation::kDecoyTrip - 1ms - rig.now);
+  rig.take(Kind::kEmit);
+  Conversation late(rig, 2);
+  late.offer.tunnel = first.greeting()->tunnel;
+  late.offer_in_time();
+  ASSERT_EQ(rig.stats().tunnels, 1);
+  rig.wait(2ms);
+  ASSERT_EQ(rig.stats().tunnels, 0);
+  late.answer_claim(Status::kOk);
+  late.acknowledge(Kind::kOwnReply, 1);
+  ASSERT_EQ(rig.stats()[Outcome::kWon], 2);
+
+  tunnel::Lane lane(tunnel::Role::kClient, late.tag.secret);
+  lane.attach(std::make_shared<tunnel::Tunnel>(
+      tunnel::Role::kClient,
+      accept_welcome(*first.greeting(), talk.tag.secret, talk.tag.ephemeral,
+                     crypto::public_key(kStationKey))
+          .value(),
+      tunnel::Limits{}));
+  const size_t offset = late.heard().size();
+  rig.wait(20ms);
+  late.hear(rig);
+  rest = late.heard().subspan(offset);
+  const auto opened = lane.open(offset, tls::RecordSplitter().next(rest).value(), rig.now);
+  ASSERT_TRUE(opened);
+  // Only a relay that has the flow's key can say so.
+  EXPECT_EQ(opened->kind, Opened::Kind::kDetached);
+}
+
 }  // namespace
 }  // namespace refract::relay

@@ -60,8 +60,9 @@ class TunnelRecords final : public Records {
         offset_(takeover.found.script_at - takeover.found.inserted),
         plain_(std::move(takeover.found.client_cipher)),
         tickets_(std::make_unique<Tickets>(takeover)) {
-    if (session_ && (session_->ended() || !lane_.attach(session_->tunnel()))) {
-      session_.reset();
+    // A tunnel that has ended during the claim still gives the key of the client's records.
+    if (session_ && (!lane_.attach(session_->tunnel()) || session_->ended())) {
+      leave();
     }
     // The records before the offer's hold no request, and so no frames.
     if (const FoundOffer& found = takeover.found; session_ && takeover.session) {
