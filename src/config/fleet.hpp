@@ -61,7 +61,8 @@ struct Tap : Node {
   // The operator's word that the backplane port has two independent ways, as a bond has. A warden
   // may then drain the link of this tap when it is cut off or slow, which ends that outage within
   // 3 s. Off, since the carrier may have to take such a link back, and decoys are then heard.
-  // `refractctl tap confirm --second-way` turns it on. See journal/decisions/warden.md.
+  // Turn it on with `refractctl tap confirm --second-way` once the port has both ways. See
+  // journal/decisions/warden.md.
   bool second_way = false;
 
   [[nodiscard]] bool only_observes() const { return observe_only || !source_filter; }

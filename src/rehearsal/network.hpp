@@ -36,7 +36,7 @@ struct Link {
   double loss = 0;
   Duration queue = 100ms;
   // SYNs and ACKs wait in the queue too, which shows a throttled uplink. Off, since the planner was
-  // fitted without. See journal/decisions/own-line.md.
+  // fitted without. Set it to rehearse a narrow uplink. See journal/decisions/own-line.md.
   bool queues_all = false;
   Instant free_at{};
   uint64_t bytes = 0;

@@ -167,7 +167,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
   // Its cache saves data; how much is not measured. Off, since its history shows where the user
-  // has been. Turn it on where the machine is safe. It has no journal entry.
+  // has been. Turn it on where the machine is safe. See journal/decisions/user-warnings.md.
   bool keeps_profile = false;
   app.add_flag("--keep-profile", keeps_profile, "Use a lasting profile, which keeps its history");
   return refract::io::run_program(app, argc, argv,

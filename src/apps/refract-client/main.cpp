@@ -33,6 +33,9 @@ int main(int argc, char** argv) {
   app.add_option("bundle", arguments.bundle,
                  "A bundle or an invitation, or its file [the one beside the program, or else the "
                  "last]");
+  // Spares a user the four steps in a terminal. Off, since the page opens by itself where nothing
+  // else can help, and other starts need no second listener. The desktop's menu entry gives it. See
+  // journal/decisions/local-page.md.
   bool wants_page = false;
   app.add_flag("--page", wants_page, "Show a page in the browser, and connect only from there");
   app.add_option("--listen", arguments.listen,

@@ -596,9 +596,9 @@ void add_decoy_survey(CLI::App& app) {
               "--consent", options->consent.posts,
               "The site's owner has agreed to POSTs: its pages' own, and users' with random bodies")
           ->disable_flag_override();
-  // Learns the site's WebSockets. Off, since its pages then send messages to it, and users hold
-  // sockets open that no person uses. Give it once its owner has agreed. See
-  // journal/decisions/long-connections.md.
+  // Learns the site's WebSockets. On a made-up one that pushes every 3 s, idling cost 3 MB an hour.
+  // Off, since its pages then send messages to it, and users hold sockets open that no person uses.
+  // Give it once its owner has agreed. See journal/decisions/long-connections.md.
   command
       ->add_flag("--sockets", options->consent.sockets,
                  "The owner has also agreed to WebSockets: its pages' own, and users' that send "

@@ -132,7 +132,8 @@ void add_statements(CLI::App& command) {
   command.add_flag("--source-filter")
       ->description("State that the carrier lets in no packet that is forged in a decoy's name");
   // Lets a warden end the outage that a tap causes when it is cut off or slow. Off, since the
-  // carrier may have to take a drained link back. See journal/decisions/warden.md.
+  // carrier may have to take a drained link back. Give it once the port is a bond of two cables.
+  // See journal/decisions/warden.md.
   command.add_flag("--second-way")
       ->description("State that its backplane port has two independent ways, as a bond has");
 }
@@ -186,6 +187,9 @@ CLI::App* add_kind(CLI::App& app, const std::string& kind) {
 
   CLI::App* remove = group->add_subcommand("remove", "Unlist a " + kind + "; drain it first");
   const CLI::Option* name = remove->add_option("NAME")->required();
+  // Removes a warden that cannot open a link; there is no gain to measure. Off, since nothing then
+  // keeps that link closed until its tap has caught up. Give it if that tap is gone, or will start
+  // empty. See journal/decisions/warden.md.
   const CLI::Option* force =
       kind == "warden" ? remove->add_flag("--force")->description("Even if it holds a link closed")
                        : nullptr;

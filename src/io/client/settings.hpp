@@ -54,7 +54,7 @@ struct ClientSettings {
   std::optional<uint64_t> daily_cap;
   // One JSON line for each flow that ends, which shows why flows stay plain; that gain is not
   // measured. Empty by default, since it leaves a record of use on the disk. Set it to trace a
-  // fault, as the lab does. It has no journal entry.
+  // fault, as the lab does. See journal/decisions/promise-judges.md.
   Path flow_log;
   // If there are any, flows leave only from these.
   std::vector<IpAddress> sources;
