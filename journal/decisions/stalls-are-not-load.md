@@ -63,5 +63,12 @@ A burst's first losses come before its queue has stood, so leaving them out reac
 | No priority, 3 relays | 9.25; 9.38 | 11.4; 11.3 | 8.13; 8.93 | 1,097; 796 |
 | No priority, 60 relays | 8.00; 8.30 | 8.30; 8.08 | 4.08; 4.15 | 1,798; 1,625 |
 
-**The price.** A bottleneck that drops watches but never queues them for 10 ms no longer shows here. On the backplane, the meter of its queue still counts each probe that is dropped. A tap with so short a buffer was not tried.
+With priority the judge counted two violations, both at 28 times the load. One was [bug 3980](../bugs/fixed/3980-a-tunnel-ends-during-a-claim.md). In the other, before and after, the full backplane of 60 relays dropped six tries of one flow in a row, and its client gave it up.
+With no priority it counted 49 before and 37 now. Those that it printed were new streams that failed at their deadline of 45 s.
+
+On real daemons, `bench surge --users 32 --loads 3 --seconds 70 --speed 0.14 --seed 39804` carried 2.43 pages a second before and 2.14 now, in one run each, with every line echoed in 5 s.
+About 1% of races or fewer were lost in both, so the rule hardly acted. In the second, the shard's own lag refused 9% of the flows.
+
+**The price.** One route group's queue is hidden by the others' prompt watches ([bug 3981](../bugs/open/3981-one-groups-queue-is-hidden.md)). A second reader, a model, saw that.
+A bottleneck that drops watches but never queues them for 10 ms no longer shows here. On the backplane, the meter of its queue still counts each probe that is dropped. A tap with so short a buffer was not tried.
 Seats still come back slowly after they have fallen while few users were busy.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "crypto/random.hpp"
+#include "known_bug.hpp"
 
 namespace refract::relay {
 namespace {
@@ -55,6 +56,16 @@ TEST_F(LostRacesTest, AQueueThatStandsOnlyPartOfTheTimeCounts) {
     review();
   }
   EXPECT_GT(races.pressure(), 1.2);
+}
+
+// The other groups' watches are prompt.
+TEST_F(LostRacesTest, AQueueOfOneRouteGroupCounts) {
+  for (const Instant end = now + 10s; now < end; now += 10ms) {
+    const bool is_of_group = random.unit() < 0.3;
+    races.add(is_of_group, is_of_group ? 20ms : 1ms, now);
+    review();
+  }
+  KNOWN_BUG(3981, { EXPECT_GT(races.pressure(), 1.2); });
 }
 
 // As with a decoy that is too near, or a client that wants to make a shard ration.
