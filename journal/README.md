@@ -54,6 +54,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Late handoffs, room elsewhere, and a crash at peak](decisions/room-elsewhere.md)
 - [Seats: sharing a station that is too small](decisions/seats.md)
 - [Slow is not dead](decisions/slow-relays.md)
+- [A host's stalls lose races, but they are not load](decisions/stalls-are-not-load.md)
 - [Finishing a dead relay's flows](decisions/succession.md)
 - [Pages that wait cheaply, and relays whose time is withheld](decisions/waiting-pages.md)
 
@@ -225,6 +226,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A check of the tests that changed with the work on bottlenecks](runs/check-of-tests-after-the-bottlenecks.md)
 - [A check of the tests that changed with the warden, queues and long connections](runs/check-of-tests-after-the-warden.md)
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)
+- [The manual's figures from before 0.6.0](runs/figures-before-060.md)
 - [The final check of 0.5.0](runs/final-check-of-050.md)
 - [A record of 0.5.0, and leads](runs/leads-after-050.md)
 - [A newcomer's trial of the guides](runs/newcomer-trial.md)
@@ -243,6 +245,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### The classifier
 
+- [The classifier at full size, with Chromium](runs/classifier-at-full-size.md)
 - [The classifier's runs of 0.3.0 and 0.4.0](runs/classifier-runs.md)
 
 ### The client and the tunnel

@@ -139,7 +139,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3621: a dead flow draws no reset through a slow tap (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
-- [Bug 3801: pages slow down more than they did when a relay's host is disturbed (open)](open/3801-pages-slow-more-on-a-disturbed-host.md)
 - [Bug 3802: a busy nginx answers in other records than its profile has (open)](open/3802-a-busy-nginx-answers-in-other-records.md)
 - [Bug 3830: in a crisis, chats on heavy decoys fill the backplane (open)](open/3830-chats-on-heavy-decoys-fill-the-backplane.md)
 - [Bug 3861: a plain upload gets an error page (open)](open/3861-a-plain-upload-gets-an-error-page.md)
@@ -147,6 +146,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3960: a successor that doubts the first bytes skips IP IDs (open)](open/3960-a-doubting-successor-skips-ip-ids.md)
 - [Bug 3961: idle connections use up a user's only decoy (open)](open/3961-idle-connections-use-up-a-decoy.md)
 - [Bug 3962: a take-back during a handshake counts as an unwatched handoff (open)](open/3962-a-take-back-during-a-handshake.md)
+- [Bug 3981: one route group's full link does not make a shard ration (open)](open/3981-one-groups-queue-is-hidden.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 
@@ -878,9 +878,11 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3721: an owner acknowledged less than its decoy had, and the flow hung](fixed/3721-an-owner-acknowledged-less-than-its-decoy.md)
 - [Bug 3722: ordinary flows lost packets as a warden opened a link](fixed/3722-ordinary-packets-lost-as-a-link-opens.md)
 - [Bug 3800: an idle relay seemed late](fixed/3800-an-idle-relay-seemed-late.md)
+- [Bug 3801: pages slowed down more than they had when a relay's host was disturbed](fixed/3801-pages-slow-more-on-a-disturbed-host.md)
 - [Bug 3840: a hello that was late on the backplane showed too short a trip](fixed/3840-a-late-hello-showed-a-short-trip.md)
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)
 - [Bug 3920: a flow closed instead of sending its offer](fixed/3920-a-flow-closed-instead-of-sending-its-offer.md)
 - [Bug 3963: a direct site's lost reset took just over a minute (fixed)](fixed/3963-a-lost-reset-took-a-minute.md)
+- [Bug 3980: a visit ended with an alert if its tunnel ended during the claim](fixed/3980-a-tunnel-ends-during-a-claim.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)

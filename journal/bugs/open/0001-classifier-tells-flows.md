@@ -2,7 +2,7 @@
 
 **Found** by the project's own classifier benchmark.
 
-**Showed** in ordinary use. Version 0.3.0 scores 74 to 76% where P5 allows 52%: 79% with the default persona, 87% with one decoy, and about 99% on 20 flows of one user.
+**Showed** in ordinary use. At full size the default persona of 0.6.0 [scores 73%](../../runs/classifier-at-full-size.md). Version 0.3.0 scored 74 to 76% where P5 allows 52%: 79% with the default persona, 87% with one decoy, and about 99% on 20 flows of one user.
 
 **Cause.** A profile is a sample, so record lengths recur. Timing, the fixed order of a server's steps, timer frames and queueing on the user's link add to that. Flows that the real decoy answers score 59%. That is no floor: nearly all of it is our client's own tell.
 
