@@ -18,7 +18,7 @@ import pytest
 
 from lab import fleet, session, station
 from lab.plan import Options
-from lab.runtime import BIN, LabError
+from lab.runtime import BIN, LabError, wait_until
 
 PORT = 8000
 # Of a second client, which has a `--direct` rule for its own machine.
@@ -29,6 +29,7 @@ HIDE = f"""table ip hide {{ chain output {{ type nat hook output priority -100
     tcp dport {HIDING_PROXY} redirect to :{DIRECT_PROXY}
 }}; }}"""
 PATIENCE = 120
+SO_SNDBUFFORCE = 32
 SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGKILL]
 
 
@@ -256,22 +257,35 @@ def test_random_streams_end_as_they_do_directly(lab):
         assert heard == "error" or heard[0] == story.words()[0], "the direct one is a sound judge"
 
 
+def fill_window(lab, program, destination):
+    """Sends small pieces until one waits behind the program's shut window. Returns their sum."""
+    clients_end = ["ss", "-Htni", "dport", "=", program.getsockname()[1]]
+    # Or the kernel would widen it for each.
+    program.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+    sent = 0
+
+    def has_arrived():
+        return struct.unpack("i", fcntl.ioctl(program, termios.FIONREAD, bytes(4)))[0] == sent
+
+    while has_arrived():
+        destination.sendall(bytes(500))
+        sent += 500
+        wait_until(lambda: has_arrived() or "backoff" in lab.output("client0", clients_end),
+                   "a piece", PATIENCE)
+    return sent
+
+
 @pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="Linux counts those bytes exactly")
-@pytest.mark.xfail(reason="bug 825", strict=False, raises=AssertionError)
+@pytest.mark.xfail(reason="bug 825", strict=True, raises=AssertionError)
 def test_a_paused_program_gets_the_last_bytes_before_a_reset(lab):
-    """Some of these sizes are a little more than the program's kernel takes."""
-    links = {size: connect(lab) for size in range(64_000, 136_000, 1500)}
-    for size, (_, destination) in links.items():
-        destination.sendall(bytes(size))
-    for _, destination in links.values():
+    program, destination = connect(lab, DIRECT_PROXY)
+    with program:
+        sent = fill_window(lab, program, destination)
         await_acknowledgement(destination)
         reset(destination)
-    time.sleep(10)
-    seen = {}
-    for size, (program, _) in links.items():
-        with program:
-            seen[size] = len(read(program)[0])
-    assert {size: size - got for size, got in seen.items() if got != size} == {}
+        # The program pauses until the reset has come, if that does not wait for it.
+        await_error(program)
+        assert len(read(program)[0]) == sent
 
 
 @pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="Linux holds no reset back")
@@ -326,26 +340,37 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
         assert await_error(destination) == "error"
 
 
-@pytest.mark.xfail(fleet.CLIENT.name in ("under-wine", "under-qemu"), strict=False,
+@pytest.fixture
+def known_buffers(lab):
+    """The client can pass on so little that its kernel's own tuning makes no room for an upload."""
+    with lab.inside("client0"), ExitStack() as stack:
+        for name, most in (("tcp_wmem", 64 << 10), ("tcp_rmem", 32 << 20)):
+            setting = Path("/proc/sys/net/ipv4", name)
+            before = setting.read_text()
+            setting.write_text(f"{before.rsplit(maxsplit=1)[0]} {most}")
+            stack.callback(setting.write_text, before)
+        yield
+
+
+@pytest.mark.xfail(fleet.CLIENT.name in ("under-wine", "under-qemu"), strict=True,
                    raises=LabError, reason="bug 1881: there the client sees no program's socket")
 @pytest.mark.parametrize("proxy_port, megabytes", [(DIRECT_PROXY, 12), *(
-    pytest.param(*case, marks=pytest.mark.xfail(strict=False, raises=LabError, reason="bug 1881"))
+    pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=LabError, reason="bug 1881"))
     for case in ((HIDING_PROXY, 12), (DIRECT_PROXY, 50)))])
-def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, proxy_port, megabytes):
-    """Linux would abort that after five minutes. Now and then its own tuning makes the room."""
+def test_a_closed_programs_bytes_are_not_left_in_its_socket(lab, known_buffers, proxy_port,
+                                                            megabytes):
+    """Linux would abort that after five minutes. No receive buffer can hold 50 MB."""
     program, destination = connect(lab, proxy_port)
-    words, sent = random.Random(1703).randbytes(megabytes * 1_000_000), 0
+    words = random.Random(1703).randbytes(megabytes * 1_000_000)
     orphan = ["ss", "-Htn", "state", "fin-wait-1",
               f"sport = {program.getsockname()[1]} and dport = {proxy_port}"]
-    with program, suppress(TimeoutError):
-        program.settimeout(1)
-        while sent < len(words):
-            sent += program.send(words[sent:sent + 50_000])
-            time.sleep(0.005)
+    with program:
+        program.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, len(words))
+        program.sendall(words)
     with destination:
         lab.wait_for("client0", "direct", lambda: not lab.output("client0", orphan), 15)
         received, end = read(destination)
-        assert (received == words[:sent], end) == (True, "end")
+        assert (received == words, end) == (True, "end")
 
 
 def reaches_a_closed_port(lab):

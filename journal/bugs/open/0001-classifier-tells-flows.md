@@ -9,5 +9,5 @@
 **Not fixed.** Seven designs for single tells and a closed loop brought 97% down to 74%, and a late takeover made it worse ([tells](../../decisions/tells.md), [signal by source](../../decisions/signal-by-source.md), [closed loop](../../decisions/closed-loop.md)).
 Replaying recordings seems unable to reach 52%. Never built: the real program as the client, and shaping each flow on a live fetch from the decoy.
 
-**Test.** `test_no_model_scores_significantly_over_52_percent` in `tests/lab/test_classifier.py`, expected to fail. With the small lab's profiles of 120 visits it scored 87.5% (77.9 to 93.3) on 72 flows.
-It is not strict, since so few flows may miss the tell by chance. For the same reason a pass would not show that P5 holds: only `./run bench classifier` can.
+**Test.** `test_no_model_scores_significantly_over_52_percent` in `tests/lab/test_classifier.py`, expected to fail. The small lab's profiles of 120 visits stage the cause: three captures, each split in three ways, scored 86 to 94% on 56 to 138 flows.
+It would pass with about 65%, which is far enough below that for it to be strict. With so few flows a pass would not show that P5 holds: only `./run bench classifier` can.

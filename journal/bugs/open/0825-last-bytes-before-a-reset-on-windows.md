@@ -17,4 +17,4 @@ The reset was held back for 1 s, which left a fifth of a second to spare, and th
 
 **Plain TCP** loses more. A site sent 100, 136 or 300 KB and reset 3 s later, while its reader on Linux paused. Each time 89,520 bytes arrived, and all that waited behind the closed window was lost. The proxy loses at most the last 2 KB of those.
 
-**Test.** `test_a_paused_program_gets_the_last_bytes_before_a_reset`, under Wine. No test tells 3 s from 1 s.
+**Test.** `test_a_paused_program_gets_the_last_bytes_before_a_reset`, under Wine, is the expected failure. It sends 500 bytes at a time until the program's window is shut, so the last of them always wait there. No test tells 3 s from 1 s.

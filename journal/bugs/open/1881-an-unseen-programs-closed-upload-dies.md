@@ -25,3 +25,4 @@ In the lab, closed uploads of 5, 6 and 7 MB then arrived whole after a stall of 
 **Left.** It ends where the buffer can grow no further. By calculation that is after about 100 minutes, or 20 with the `tcp_rmem` of older kernels, and at once if a fast transfer has filled it. A client on Windows does nothing.
 
 **Tests.** `ProgramSocketTest.LetsALittleIn*`. What is left shows in the second and third cases of `test_a_closed_programs_bytes_are_not_left_in_its_socket`, expected to fail. So is the first under Wine, where the fix of bug 1703 does nothing, and under QEMU, which likely hides the program's socket.
+The kernel's own tuning used to make room now and then. The test now limits what the client can pass on to 64 KB, and its program leaves all of its upload behind at once, so each case is strict.
