@@ -21,3 +21,18 @@ For the gate to number the packets would be worse, since no socket leaves a hole
 `./run bench promises` exits 1 when it misses these targets.
 
 **Test.** `test_a_cut_of_the_backplane_leaves_no_mark_in_the_headers` in `tests/sim/test_campaigns.py`, a strict expected failure.
+
+## Worse on crowded cores since 0.5.0
+
+In `loss-1` 630610, on four cores, 39% of the flows skipped an IP ID. Four runs of 50 s were then made beside the programs of 5b999a08, each on four cores and the same seed.
+
+| Seed | 630610 | 71001 | 71002 | 71003 |
+|---|---|---|---|---|
+| Flows that skipped one, now | 34% | 30% | 28% | 31% |
+| ... at 5b999a08 | 16% | 11% | 3% | 6% |
+| GB on the wire, now; then | 1.37; 1.16 | 1.47; 1.13 | 1.22; 1.00 | 1.19; 0.99 |
+
+A shard repeats its Emits on a lossy backplane, but stops when it is over half busy, and then needs seconds to trust its count of lost pings again.
+The first run printed why: 32% of the Emits went only once, four fifths of them in spans of 2 s in which the shard had been that busy. The skips come with the load's peaks, every 10 s.
+
+So the cause is that rule. Why shards now reach it more often is not traced. The same streams take a fifth more wire, which may be all of it.
