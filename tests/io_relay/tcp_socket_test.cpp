@@ -107,6 +107,17 @@ TEST_F(TcpSocketTest, SendsAgainSoonAfterAnOutage) {
   KNOWN_BUG(3493, { EXPECT_EQ(poll(&arrival, 1, 2000), 1); });
 }
 
+// Once the socket is closed, Linux by itself repeats a FIN for under two minutes.
+TEST_F(TcpSocketTest, ItsFinOutlastsTheLongestOutageThoughItIsClosed) {
+  establish();
+  ours->finish();
+  ours->close();
+  int patience = 0;
+  socklen_t size = sizeof patience;
+  ASSERT_EQ(getsockopt(our_descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience, &size), 0);
+  EXPECT_GE(patience * 1ms, 15min);
+}
+
 TEST_F(TcpSocketTest, ReadsOnAfterItsOwnFin) {
   establish();
   EXPECT_EQ(ours->write(as_bytes("ask")), 3);

@@ -84,6 +84,11 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
       set_option(SOL_SOCKET, SO_BUF_LOCK, 0);
     }
   }
+  // The FIN may still be under way, and Linux gives up on a closed socket's within two minutes.
+  void close() override {
+    set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kLongestOutage / 1ms);
+    TcpStream::close();
+  }
   // A segment with data may be a repeat, from a destination that no longer hears us.
   std::optional<Instant> ask_for_life(Instant now) override {
     if (segments_ == 0) {
