@@ -132,6 +132,22 @@ TEST_P(OldFlow, IsGivenUpBeforeATapThatMissesItsRenewalsForgetsIt) {
 INSTANTIATE_TEST_SUITE_P(Ages, OldFlow,
                          testing::Combine(testing::Values(90, 110), testing::Bool()));
 
+// A tap doubts the owner whenever a client repeats itself, which a censor can bring about.
+TEST_F(VoiceTest, AnOldFlowOutlivesATapsDoubtJustBeforeItsRenewal) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(2, heir, 0ms, 0, {110'000});
+  for (const uint16_t tap : {1, 2, 3}) {
+    heir.send(tap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}});
+  }
+  heir.wait(backplane::kOwnRenewal - backplane::kDoubtAnswer / 2);
+  heir.take<backplane::Own>();
+  heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck),
+            backplane::kInDoubt);
+  heir.wait(backplane::kDoubtAnswer);
+  EXPECT_TRUE(heir.take<backplane::Release>().empty());
+  EXPECT_FALSE(heir.take<backplane::Own>().empty());
+}
+
 TEST_F(VoiceTest, AnOwnerThatATapHasRefusedNeverSpeaksAgain) {
   rig.silent = {Conversation::kGate};
   rig.wait(1s);

@@ -80,6 +80,7 @@ void Notices::announce(Kind notice, Instant now) {
     waiting_.push_back(tap->id);
     send_notice(*tap, now);
   }
+  unanswered_ = waiting_.size();
 }
 
 bool Notices::acknowledge(Kind notice, uint16_t tap) {
@@ -87,6 +88,7 @@ bool Notices::acknowledge(Kind notice, uint16_t tap) {
   if (notice != notice_ || found == waiting_.end()) {
     return false;
   }
+  unanswered_ -= found - waiting_.begin() < unanswered_ ? 1 : 0;
   waiting_.erase(found);
   has_second_tap_ |= epoch_ != 0 && tap != gate_;
   if (waiting_.empty() && !claim_) {
@@ -194,7 +196,7 @@ bool Notices::outlives_an_entry(Instant now) const {
     return tap != nullptr && (id == gate_ || !RouteGroup::has_stand_in(*tap, now));
   };
   return renew_at_ <= now && now - born() >= backplane::kOldestUnrenewed &&
-         std::ranges::any_of(waiting_, may_forget);
+         std::any_of(waiting_.begin(), waiting_.begin() + unanswered_, may_forget);
 }
 
 bool Notices::owed() const {

@@ -96,6 +96,9 @@ class Notices {
   backplane::Kind notice_{};
   absl::InlinedVector<uint16_t, 8> waiting_;
   absl::InlinedVector<StandIn, 4> stand_ins_;
+  // So many at the front of `waiting_` have never answered this notice. The others did, and are
+  // only asked again.
+  uint16_t unanswered_ = 0;
   uint16_t gate_ = 0;
   uint16_t epoch_ = 0;
   bool has_second_tap_ = false;
