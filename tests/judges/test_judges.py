@@ -468,6 +468,14 @@ def test_a_take_back_during_a_handshake_is_no_unwatched_handoff() -> None:
                            taken_back=[TakenBack("tap1", 9 * S, back, 12 * S)]) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3966")
+def test_a_flow_that_no_relay_was_there_to_finish_died_with_a_cause() -> None:
+    crashes = [Fault(0, "kill", relay.name, start_ns=12 * S, end_ns=17 * S)
+               for relay in PLAN.relays]
+    events = {"taken_over": [11 * S], "server_rst": [18 * S], "bare_rst": [18 * S]}
+    assert flow_violations("owned", events, faults=crashes) == []
+
+
 def test_a_leak_through_a_tap_that_was_cut_off_has_no_excuse() -> None:
     history = [(0, Conditions(cut=["tap1"], avoided=["tap1"])),
                (int(10.5 * S), Conditions(avoided=["tap1"])),
