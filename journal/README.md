@@ -235,6 +235,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A record of clients under faults, after errors were made final](runs/record-after-final-errors.md)
 - [A record of clients under faults, after the work on bottlenecks](runs/record-after-the-bottlenecks.md)
 - [A record of clients under faults, after the warden, the library and invitations](runs/record-after-the-warden.md)
+- [The independent record of 0.6.0](runs/record-of-060.md)
 - [A trial and a review](runs/review.md)
 - [A second check of changed tests](runs/second-check-of-changed-tests.md)
 - [A second record of clients under faults, for 0.5.0](runs/second-fault-record-of-050.md)

@@ -4,6 +4,7 @@
 
 **How it shows.** A destination has stopped reading, so the relay holds part of a request. Then the client is stopped or killed, or reaches its daily cap. Its program is reset, and the destination gets the request when it reads again.
 The same happens at the horizon to a program that has half-closed and waits, if its destination has read nothing, or too little, for those 16 minutes.
+It happened once [in a record](../../runs/record-of-060.md) after a relay's kill, when both sides had half-closed. The relay's kernel then delivers the rest. The test does not stage that case.
 
 **Cause.** P2 has the relay deliver every byte that it has acknowledged, and a client that is gone cannot make its program wait. To the relay, a half-close looks like the close of a program that gets no error and wants its upload.
 
