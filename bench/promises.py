@@ -37,6 +37,12 @@ _FAILED_BEFORE = [
     (OVERLAPPING, 736402, 1), ("taps", 736403, 1),
     *((part, seed, 1) for seed, part in enumerate(_WHOLE_CHECK, 419263)
       if part not in ("absences", "stalls", "dip", "http", "direct")),
+    *((_WHOLE_CHECK[seed - first], seed, 1) for first, seeds in (
+        (630605, (630605, 630606, 630607, 630608, 630609, 630610, 630611, 630615, 630621, 630622,
+                  630625, 630629, 630632, 630633, 630634, 630635, 630637, 630638)),
+        (910006, (910007, 910008, 910009, 910010, 910011, 910013, 910015, 910016, 910022, 910023,
+                  910025, 910028, 910030, 910031, 910032, 910033, 910034, 910038, 910039)),
+    ) for seed in seeds),
     # Whole checks, of which it was not recorded which parts failed.
     *((part, seed, 1) for first in (814207, 260553, 947118)
       for seed, part in enumerate(_WHOLE_CHECK, first)),
