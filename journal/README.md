@@ -212,6 +212,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The fleet's measurements, up to 0.5.0](runs/fleet-measurements.md)
 - [Running the fleet on separate machines](runs/fleet-runs.md)
 - [One tap, and one relay, at their design load](runs/one-node.md)
+- [Version 0.6.0 beside 5b999a08 and the first working version](runs/three-versions.md)
 
 ### Taps
 
@@ -228,6 +229,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)
 - [The manual's figures from before 0.6.0](runs/figures-before-060.md)
 - [The final check of 0.5.0](runs/final-check-of-050.md)
+- [The final check of 0.6.0](runs/final-check-of-060.md)
 - [A record of 0.5.0, and leads](runs/leads-after-050.md)
 - [A newcomer's trial of the guides](runs/newcomer-trial.md)
 - [A newcomer tries the manual](runs/newcomer.md)

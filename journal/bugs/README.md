@@ -151,6 +151,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3981: one route group's full link does not make a shard ration (open)](open/3981-one-groups-queue-is-hidden.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
+- [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
+- [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 
 ## Fixed
 
