@@ -3,29 +3,29 @@
 Subject: Testing
 
 **The promise check fails on both fresh seeds, and so does the simulator's.** No byte was wrong or repeated, no cut looked clean, and no ordinary flow was harmed in a lab. Decoys were heard only where the fault model says that they can be.
-The check found three faults that are now mended, and five bugs that stay open.
+The check found three faults that are now mended, and six bugs that stay open.
 
 ## The promise check
 
-Each part ran by itself, as `./run bench promises --part PART --seed N --save FILE`, with the seed that it has in a whole check. `--sum` added them up. All 34 parts of the first ran, and so far 29 of the second.
+Each part ran by itself, as `./run bench promises --part PART --seed N --save FILE`, with the seed that it has in a whole check. `--sum` added them up. All 34 parts of each ran.
 
 - **Code.** Seed 630605 ran on bb8f93c5. Of seed 910006, ten parts ran on 124f3fa2, and the rest on dff286d0, which has the two fixes that those ten led to. The relay was built without profile guidance.
 - **Cores.** A lab had three to five cores of a Xeon VM with Linux 7.3, where the manual asks for six. Builds and the simulator shared them at idle priority. So the times below are worse than they need be, and do not compare with [the last check's](check-after-the-fixes.md).
-- **Late links.** At p99 the worst lab's links were 8 ms late on the first seed, and 4 on the second. In `defaults` a frame was seconds late on both.
+- **Late links.** At p99 the worst lab's links were 8 ms late, on either seed. In `defaults` a frame was seconds late on both.
 - **Profiles.** The first `overlapping` parts of 630605, and `routed`, may have used profiles that were recorded on the busy machine.
 
 | Seed | 630605 | 910006 |
 |---|---|---|
-| Handoffs; streams; faults | 165,392; 413,467; 1,848 | 153,657; 390,787; 1,697 |
+| Handoffs; streams; faults | 165,392; 413,467; 1,848 | 166,805; 413,997; 1,857 |
 | `leak`; `old_epoch`; `unwatched`; other cases of P1 | 0; 0; 11; 0 | 0; 0; 0; 0 |
 | `corrupt`; `clean_cut`; `lost` | 0; 0; 0 | 0; 0; 7 |
-| `long_wait`; `silent_cut` | 32; 12 | 75; 7 |
+| `long_wait`; `silent_cut` | 32; 12 | 77; 11 |
 | `died_without_cause`; `unanswered` | 0; 0 | 112; 0 |
-| `harmed`; `broken_fallback` | 0; 2 | 0; 2 |
+| `harmed`; `broken_fallback` | 0; 2 | 0; 3 |
 | Cases of UDP; of service; other violations | 0; 0; 0 | 0; 1; 0 |
 | Packets that no decoy sends; flows with odd headers after a lone crash | 3; 0 | 1; 0 |
-| Streams refused | 6,575 | 5,941 |
-| Leaks on routes that were taken off the taps, or taken back, on purpose | 856 | 664 |
+| Streams refused | 6,575 | 6,137 |
+| Leaks on routes that were taken off the taps, or taken back, on purpose | 856 | 717 |
 | Flows that skip an IP ID in `taps`; `loss-1` (goal: as few as ordinary ones) | 2.4%; 38.5% | 5.3%; 27.5% |
 | Fallbacks there while the taps are sound (goal: 2%) | 1.2%; 3.2% | 2.9%; 4.6% |
 | A new stream after a lone crash, at p99 (goal: 2 s) | 3.0 s | 3.8 s |
@@ -50,24 +50,29 @@ Each part ran by itself, as `./run bench promises --part PART --seed N --save FI
 
 | Cases | Cause |
 |---|---|
-| 75 `long_wait` | Slow uploads (bug 314), 55 of them the narrow user's. 30 of those were `http://` requests of one byte, which queued after an outage and arrived whole |
-| 7 `silent_cut` | A destination waited behind a slow download (bug 314) |
+| 77 `long_wait` | Slow uploads (bug 314), 57 of them the narrow user's. 30 of those were `http://` requests of one byte, which queued after an outage and arrived whole |
+| 11 `silent_cut` | A destination waited behind a slow download (bug 314) |
 | 1 `lost` in `egress` | [Bug 3964](../bugs/fixed/3964-a-fin-became-a-reset-after-an-outage.md), new and fixed: after an outage, a destination that had every byte got a reset for the FIN |
 | 6 `lost`, five in `lasting` | Each was confirmed just as its relay lost power, and got an error. The judge could not tie it to that relay (bug 1365) |
 | 7 `died_without_cause` in `lasting` | [Bug 3965](../bugs/fixed/3965-a-repeat-before-a-renewal-ended-a-long-flow.md), new and fixed: a client's repeat could end a flow of over 140 s |
 | 105 more there, and 1 `broken_fallback` | [Bug 3966](../bugs/open/3966-a-starved-lab-is-blamed-on-the-station.md), new: the starved lab's crashes overlapped, and no successor came |
-| 1 `broken_fallback` in `routed` | Its watch was held after a wipe (bug 13). The run with no warden had one too, which the table leaves out |
+| 2 `broken_fallback`, in `routed` and `systems` | Their watches were held after a wipe (bug 13). The run of `routed` with no warden had one too, which the table leaves out |
 | 1 `shut_out` in `defaults` | [Bug 3967](../bugs/open/3967-newcomers-all-went-to-the-emptier-relay.md), new: 20 new users were served, but all by one relay |
 | 1 `header_break` in `loss-1` | A packet came 1.7 ms behind its successor in the stream, on a lossy backplane. It is put down to bug 21, and was not traced further |
 
 ### Beside the violations
 
-**Successors skipped IP IDs** under overlapping faults, on 21 flows of the first seed and 1 of the second. Those that were read led to [bug 3960](../bugs/open/3960-a-doubting-successor-skips-ip-ids.md), the fifth new bug.
+**Successors skipped IP IDs** under overlapping faults, on 21 flows of the first seed and 2 of the second. Those that were read led to [bug 3960](../bugs/open/3960-a-doubting-successor-skips-ip-ids.md), which is new.
 It is also the likely cause of the last check's `old_epoch`, which [is now staged in virtual time](../bugs/open/2300-a-mark-in-the-headers-at-a-succession.md). No packet of a deposed relay had passed. One flow in `queues` 910036 closed unlike its decoy after a succession, and was not read.
 
 **A lossy backplane shows more than it did.** In four paired runs on four cores, 28 to 34% of flows skipped an IP ID, against 3 to 16% at 5b999a08 ([bug 21](../bugs/open/0021-marks-of-lost-emits.md#worse-on-crowded-cores-since-050)).
 
 **A warden still loses more ordinary datagrams** than none does (bug 3620).
+
+### `lasting` 910039 again
+
+On dff286d0 and a quieter machine, that part had 17,731 handoffs, and no flow died and no stream was lost. It had two `broken_fallback`. One visitor had left before a late answer, as in bug 3966. The other is [bug 3968](../bugs/open/3968-a-plain-flow-outwaited-its-script.md), new.
+The fix of bug 3964 was tried only on loopback: `egress` did not run again here.
 
 ## The simulator
 
