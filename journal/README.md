@@ -211,6 +211,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The first working version, the released one, and the present one](runs/first-version.md)
 - [The fleet's measurements, up to 0.5.0](runs/fleet-measurements.md)
 - [Running the fleet on separate machines](runs/fleet-runs.md)
+- [The last figures of 0.6.0](runs/last-figures-of-060.md)
 - [One tap, and one relay, at their design load](runs/one-node.md)
 - [Version 0.6.0 beside 5b999a08 and the first working version](runs/three-versions.md)
 

@@ -149,6 +149,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3966: in a starved lab, the promise check counts what the fault model allows (open)](open/3966-a-starved-lab-is-blamed-on-the-station.md)
 - [Bug 3967: the promise check's new users all went to the emptier relay (open)](open/3967-newcomers-all-went-to-the-emptier-relay.md)
 - [Bug 3968: a plain flow idled for longer than its recorded visit (open)](open/3968-a-plain-flow-outwaited-its-script.md)
+- [Bug 3969: a destination still got an error for a FIN after an outage of the uplink (open)](open/3969-a-fin-is-still-lost-after-an-outage.md)
+- [Bug 3970: two benchmarks gave worse figures than earlier releases had (open)](open/3970-two-benchmarks-got-worse.md)
 - [Bug 3981: one route group's full link does not make a shard ration (open)](open/3981-one-groups-queue-is-hidden.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)

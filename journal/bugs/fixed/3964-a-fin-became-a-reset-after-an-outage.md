@@ -12,4 +12,6 @@ To hold the stream open until the FIN is acknowledged would have delayed every p
 
 **Cost.** One system call for each stream. A closed socket whose destination has gone stays in the kernel for 15 minutes.
 
+A like case came again with this fix: [bug 3969](../open/3969-a-fin-is-still-lost-after-an-outage.md).
+
 **Test.** `TcpSocketTest.ItsFinOutlastsTheLongestOutageThoughItIsClosed`. It reads the option, since the outage itself takes two minutes to play.

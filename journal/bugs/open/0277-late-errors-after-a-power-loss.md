@@ -20,3 +20,5 @@ A relay that is merely full [now greets probes](../fixed/0346-full-relays-do-not
 **Test.** `Client.AStreamFailsSoonAfterItsRelayIsKilledThoughAnotherTunnelIsInUse`. Its site sends no tickets: with them both records came in one packet, and the test passed without the fix. `*ThoughTheOthersRefuseItsProbes` is an expected failure. The seed is in `bench promises --again`.
 
 **Beside starved relays.** Those refused the probes for their lag, and [now greet them](../../decisions/waiting-pages.md#a-crash-at-60-of-capacity). One that its own work makes that late still refuses.
+
+**Seen again** in [a crash at 60% of capacity](../../runs/last-figures-of-060.md#a-crash-at-peak): 5 of 35 chats had their error after over 5 s, while the survivors left 7% of flows plain. That fits this bug, but was not traced.
