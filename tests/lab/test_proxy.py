@@ -228,14 +228,17 @@ def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server, size, 
 
 
 def test_nor_is_one_whose_forwarder_needs_several_bytes_to_learn_that(lab, server) -> None:
-    """As `ssh -L` does: one byte draws the program's reset, and the next one meets it."""
+    """As `ssh -L` does: one byte draws the program's reset, and the next one meets it. A program
+    that closes within half a second wants no answer. So this one waits, and then takes enough bytes
+    to outlast that time even with a client that cannot see how long the request has waited."""
     with dial(lab) as forwarder:
         faults.inject(lab, "pause", "client0")
         forwarder.sendall(b"DELETE http://blocked.example:%d/ HTTP/1.1\r\n\r\n" % PORT)
         forwarder.shutdown(socket.SHUT_WR)
+        time.sleep(1)
         faults.inject(lab, "resume", "client0")
         site = server.accept()[0]
-        assert forwarder.makefile("rb").read(3) == b"HTT"
+        assert forwarder.makefile("rb").read(4) == b"HTTP"
     with site, pytest.raises(ConnectionError):
         site.settimeout(60)
         site.recv(1)

@@ -11,3 +11,6 @@
 **Cost.** A program that half-closes waits 1.4 s. A forwarder that takes longer still cannot be told from one.
 
 **Test.** `test_nor_is_one_whose_forwarder_needs_several_bytes_to_learn_that`.
+
+That test later failed in a whole run. Its program closed after three bytes, which takes 0.33 s if a flow has room at once, and the client takes a close within 0.5 s for a program that wants no answer.
+In 25 tries in a row, the request went out in all 16 that closed within 0.4 s, and in none of the others. The program now waits a second, and takes four bytes.
