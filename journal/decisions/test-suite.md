@@ -51,7 +51,7 @@ Ten expected failures were not strict, and so passed whether or not their bug sh
 ## Stages side by side
 
 CI built the release, then the sanitizer build, and then ran its stages mostly in turn, in 38 minutes. Now all that only computes runs at once, and then the labs beside Wine and QEMU.
-A whole run took 29.6 minutes on 32 cores, with part of the compiler's cache filled; clang-tidy ended the first half after 15. The aim was 25.
+A whole run took 29.6 minutes on 32 cores, with part of the compiler's cache filled; clang-tidy ended the first half after 15. The aim was 25. With 0.6.0 and a warm cache, one took 25.4.
 `./run test quick` took 85 s after a change to one file. `./run demo` took 28 core-minutes with no cache, against an aim of 25. A third of that was `refractctl`, whose commands each compiled CLI11 anew.
 Its files are now compiled in five batches, and a fresh clone with no cache took 23.7 core-minutes to build, on a busy Xeon that had the packages. The demo itself then ran for 56 s on two cores.
 A precompiled header of the standard library would save about 0.7 s on each of 485 files, but needs looser rules in ccache. One that also held CLI11 saved 2 to 3 s on each command's file, and cost small files a second. `-O0` for the commands saved less than the batches.

@@ -14,3 +14,4 @@
 
 That test later failed in a whole run. Its program closed after three bytes, which takes 0.33 s if a flow has room at once, and the client takes a close within 0.5 s for a program that wants no answer.
 In 25 tries in a row, the request went out in all 16 that closed within 0.4 s, and in none of the others. The program now waits a second, and takes four bytes.
+A second reader (a model) found it as strict. It can still fail if the test stalls for most of a second, or on Windows if the stream connects in under 0.1 s, which took 0.11 s at the least in the lab.
