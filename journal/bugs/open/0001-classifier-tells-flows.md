@@ -10,4 +10,4 @@
 Replaying recordings seems unable to reach 52%. Never built: the real program as the client, and shaping each flow on a live fetch from the decoy.
 
 **Test.** `test_no_model_scores_significantly_over_52_percent` in `tests/lab/test_classifier.py`, expected to fail. The small lab's profiles of 120 visits stage the cause: three captures, each split in three ways, scored 86 to 94% on 56 to 138 flows.
-It would pass with about 65%, which is far enough below that for it to be strict. With so few flows a pass would not show that P5 holds: only `./run bench classifier` can.
+It would pass with about 65%, so it was made strict, and failed as expected eleven times. The twelfth run passed, with a score that was not kept, so that guess was wrong and it is not strict. With so few flows a pass would not show that P5 holds: only `./run bench classifier` can.
