@@ -31,9 +31,10 @@ def assert_unharmed(result: Result) -> None:
     assert result["unexpected"] == result["false_tags"] == 0
 
 
-def tap_command(rig: Rig, *flags: object, under=()) -> subprocess.CompletedProcess[str]:
+def tap_command(rig: Rig, *flags: object, under=(),
+                pins=None) -> subprocess.CompletedProcess[str]:
     argv = [BIN / "refract-tap", "--fleet", fleet.fleet_file(rig.lab), "--name", rig.tap.name,
-            "--pin-dir", station.state_dir(rig.lab, rig.tap), *flags]
+            "--pin-dir", pins or station.state_dir(rig.lab, rig.tap), *flags]
     return rig.lab.run(rig.tap, [*under, *argv], capture_output=True, text=True, timeout=30)
 
 
@@ -117,9 +118,7 @@ def test_a_running_tap_is_left_alone(rig: Rig, flags: list[str]) -> None:
 @pytest.mark.parametrize("flag", ["--check", "--detach"])
 def test_a_wrong_pin_folder_is_named(rig: Rig, flag: str) -> None:
     wrong = station.state_dir(rig.lab, rig.tap).with_name("wrong")
-    done = rig.lab.run(rig.tap, [BIN / "refract-tap", "--fleet", fleet.fleet_file(rig.lab),
-                                 "--name", rig.tap.name, "--pin-dir", wrong, flag],
-                       capture_output=True, text=True)
+    done = tap_command(rig, flag, pins=wrong)
     assert done.returncode == 1 and f"not pinned in {wrong}" in done.stderr
 
 
