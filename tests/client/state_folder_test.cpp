@@ -90,9 +90,9 @@ TEST_F(StateFolderTest, ANoteOutlivesAFileThatCannotBeReplaced) {
 TEST_F(StateFolderTest, AnotherPublishersSitesGoWithThePin) {
   const auto note = StateFolder::Note::kDecoys;
   admitting(bundle(5))();
-  state_.save(note, "sites");
+  state_.save(note, "\1sites");
   admitting(bundle(6))();
-  EXPECT_EQ(state_.read(note), "sites");
+  EXPECT_EQ(state_.read(note), "\1sites");
   remove(path_ / "given.bundle");
   state_.admit(bundle(1, 2), kToday, [&](auto&) { EXPECT_EQ(state_.read(note), ""); });
 }
@@ -102,6 +102,70 @@ TEST_F(StateFolderTest, SoDoItsVisitsThoughItCopiedAStarter) {
   state_.save_profile(former.decoys[0], as_bytes("marked visits"));
   remove(path_ / "given.bundle");
   EXPECT_THAT(state_.find_profiles(admitting(bundle(1, 2))().decoys), IsEmpty());
+}
+
+std::vector<std::string> files_in(const Path& folder) {
+  std::vector<std::string> files;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
+    if (!entry.is_directory()) {
+      files.push_back(entry.path().lexically_relative(folder));
+    }
+  }
+  return files;
+}
+
+TEST_F(StateFolderTest, NeitherAStartNorAWipeTakesAFileOfTheUsers) {
+  const std::vector<std::string> own{
+      "profiles/witness.odt", "profiles/doctor.visits", "profiles/old/a",      "earlier/report.odt",
+      "earlier/git.bundle",   "addresses.backup",       "addresses.2024Q1",    "spent.sqlite",
+      "given.bundle.backup",  "given.bundle.240131",    "given.bundle.Backup", "decoys.d/a"};
+  for (const std::string& name : own) {
+    write_file(path_ / name, "the user's");
+  }
+  const config::Bundle first = admitting(bundle(5))();
+  EXPECT_THAT(state_.find_profiles(first.decoys), IsEmpty());
+  state_.save_profile(first.decoys[0], as_bytes("visits"));
+  state_.save_refreshed(bundle(6));
+  state_.wipe();
+  EXPECT_THAT(files_in(path_), testing::UnorderedElementsAreArray(own));
+}
+
+TEST_F(StateFolderTest, AUsersFileWithANameThatItNeedsIsNeitherOverwrittenNorWiped) {
+  for (const char* name : {"addresses", "decoys", "spent"}) {
+    write_file(path_ / name, "12 Mill Lane");
+    EXPECT_THAT(admitting(bundle(5)), ThrowsMessage<Error>(HasSubstr("is not the client's")));
+    state_.wipe();
+    EXPECT_EQ(read_file(path_ / name), "12 Mill Lane");
+    remove(path_ / name);
+  }
+}
+
+TEST_F(StateFolderTest, AWipeLeavesNothingOfAClientsNorOfItsPowerCuts) {
+  const std::map<std::string, std::string> stored{
+      {"given.bundle", "damaged"},     {"refreshed.bundle", bundle(6)},
+      {"earlier/5.bundle", bundle(5)}, {"profiles/0123456789abcdef.visits", "visits"},
+      {"bundle-part", "part"},         {"bundle-part.spare", "part"},
+      {"decoys", "\1 and so on"},      {"decoys.spare", "\1 and so on"},
+      {"spent", "2027-01-15 0\n"},     {"spent.spare", "2027-01-15 0\n"},
+      {"addresses", "4026532864\n"}};
+  for (const auto& [name, content] : stored) {
+    write_file(path_ / name, content);
+    write_file(path_ / (name + ".draft-backup"), content);
+    write_file(path_ / (name + ".k3ZpQa"), content.substr(0, 3));
+    write_file(path_ / (name + ".09fe1c"), "");
+  }
+  state_.wipe();
+  EXPECT_TRUE(std::filesystem::is_empty(path_)) << testing::PrintToString(files_in(path_));
+}
+
+TEST_F(StateFolderTest, StaysWhereItWasOpenedWhenTheProgramChangesItsFolder) {
+  const Path before = std::filesystem::current_path();
+  current_path(path_);
+  const StateFolder relative("relative");
+  current_path(path_ / "relative");
+  relative.save(StateFolder::Note::kSpent, "count");
+  current_path(before);
+  EXPECT_THAT(files_in(path_), testing::ElementsAre("relative/spent"));
 }
 
 TEST_F(StateFolderTest, ASpareHidesNoLaterCountWhenNoFileCanBeMade) {

@@ -237,8 +237,9 @@ def test_choices_last_a_failed_start_keeps_the_pin_and_a_wipe_spares_other_files
                                            publisher=THEIRS, replaces=OURS)["detail"]
     history = desktop.home / ".local/share/refract/firefox/places.sqlite"
     history.parent.mkdir(parents=True)
-    for path in (history, desktop.state / "letter.txt", desktop.state / "decoys.a1B2c3"):
+    for path in (history, desktop.state / "letter.txt", desktop.state / "page/address.a1B2c3"):
         path.write_text("x")
+    (desktop.state / "decoys.a1B2c3").write_text("\1")
     with desktop.started(before=TODAY) as (client, url):
         status = post(url, "open")["status"]
         assert [status[key] for key in ("state", "publisher", "cap", "language")] == \

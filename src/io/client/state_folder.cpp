@@ -1,5 +1,6 @@
 #include "io/client/state_folder.hpp"
 
+#include <absl/strings/ascii.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -16,10 +17,14 @@
 namespace refract::io {
 namespace {
 
+using std::literals::operator""sv;
+
+constexpr size_t kProfileNameBytes = 8;
 constexpr const char* kGiven = "given.bundle";
 constexpr const char* kRefreshed = "refreshed.bundle";
 constexpr const char* kEarlier = "earlier";
 constexpr const char* kProfiles = "profiles";
+constexpr const char* kAddresses = "addresses";
 constexpr std::array kNotes{"decoys", "spent", "bundle-part"};
 
 const char* name_of(StateFolder::Note note) { return kNotes.at(static_cast<size_t>(note)); }
@@ -28,6 +33,58 @@ const char* name_of(StateFolder::Note note) { return kNotes.at(static_cast<size_
 // Only `decoys` has the sites that a bundle withdraws, and that bundle is saved in any case.
 Path spare_of(const Path& note) { return Path(note) += ".spare"; }
 Path latest_of(const Path& note) { return exists(spare_of(note)) ? spare_of(note) : note; }
+
+// People give their files these names too, so there the content decides.
+constexpr std::array kCommonNames{"decoys", "spent", kAddresses};
+
+// Also if it was cut short.
+bool has_clients_form(const Path& file, const Path& name) {
+  std::string start(1024, '\0');
+  start.resize(std::ifstream(file, std::ios::binary).read(start.data(), start.size()).gcount());
+  if (name == "decoys") {
+    return start.empty() || start.front() == '\1';
+  }
+  std::ranges::replace_if(start, absl::ascii_isdigit, '9');
+  return name == kAddresses ? "9999999999\n"sv.starts_with(start)
+                            : "9999-99-99 9"sv.starts_with(start.substr(0, 12)) &&
+                                  start.find_first_not_of("9- \n") == std::string::npos;
+}
+
+// Whether a client has made this file, which lies in the state folder or one folder below it.
+bool is_clients(const Path& folder, const Path& file) {
+  const Path name = without_draft_ending(file.filename());
+  const std::string stem = name.stem().string();
+  if (std::error_code ignored; is_directory(file, ignored)) {
+    return false;
+  }
+  if (file.parent_path() == folder / kProfiles) {
+    return name.extension() == ".visits" && stem.size() == 2 * kProfileNameBytes &&
+           std::ranges::all_of(stem, absl::ascii_isxdigit);
+  }
+  if (file.parent_path() == folder / kEarlier) {
+    return name.extension() == ".bundle" && std::ranges::all_of(stem, absl::ascii_isdigit);
+  }
+  if (std::count(kCommonNames.begin(), kCommonNames.end(), name) > 0) {
+    return has_clients_form(file, name);
+  }
+  return name == kGiven || name == kRefreshed || std::ranges::any_of(kNotes, [&](const char* note) {
+           return name == note || name == spare_of(note);
+         });
+}
+
+// The client's files in `part` of the state folder, which may be empty.
+std::vector<Path> clients_files(const Path& folder, const Path& part) {
+  std::error_code ignored;
+  std::vector<Path> files{std::filesystem::directory_iterator(folder / part, ignored), {}};
+  std::erase_if(files, [&](const Path& file) { return !is_clients(folder, file); });
+  return files;
+}
+
+void delete_clients_files(const Path& folder, const Path& part) {
+  for (const Path& file : clients_files(folder, part)) {
+    std::filesystem::remove(file);
+  }
+}
 
 std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
@@ -56,8 +113,7 @@ std::optional<config::Bundle> pinned_before(const config::Bundle& offered, const
 // The publisher's bundles that came through the tunnel, newest first.
 std::vector<std::pair<Path, config::Bundle>> refreshed_bundles(const Path& folder,
                                                                const crypto::Key& publisher) {
-  std::error_code ignored;
-  std::vector<Path> paths{std::filesystem::directory_iterator(folder / kEarlier, ignored), {}};
+  std::vector<Path> paths = clients_files(folder, kEarlier);
   paths.push_back(folder / kRefreshed);
   std::vector<std::pair<Path, config::Bundle>> bundles;
   for (const Path& path : paths) {
@@ -89,7 +145,7 @@ std::vector<std::pair<Path, config::Bundle>> with_refreshes(const Path& folder,
 
 }  // namespace
 
-StateFolder::StateFolder(Path path) : path_(std::move(path)) {
+StateFolder::StateFolder(const Path& path) : path_(absolute(path)) {
   std::error_code error;
   create_directories(path_, error);
   const Instant deadline = now() + kLongestStop + 1s;
@@ -126,8 +182,16 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
   const config::Bundle offered = config::open_bundle(text);
   const auto given = pinned_before(offered, path_ / kGiven);
   if (!given) {
+    for (const char* name : kCommonNames) {
+      if (const Path file = path_ / name; exists(file) && !is_clients(path_, file)) {
+        throw Error(
+            "{} is not the client's, which needs that name. Move it, or name another folder "
+            "with --state",
+            file.string());
+      }
+    }
     // Its sites and visits are those of a publisher whom the user may have found false.
-    std::filesystem::remove_all(path_ / kProfiles);
+    delete_clients_files(path_, kProfiles);
     for (const Note note : {Note::kDecoys, Note::kBundlePart}) {
       std::filesystem::remove(path_ / name_of(note));
       std::filesystem::remove(spare_of(path_ / name_of(note)));
@@ -186,19 +250,12 @@ void StateFolder::pin(std::string_view text) const {
 }
 
 void StateFolder::wipe() const {
-  std::set<Path> own{kGiven, kRefreshed, address_count().filename()};
-  for (const char* note : kNotes) {
-    own.insert({note, spare_of(note)});
+  delete_clients_files(path_, "");
+  for (const char* part : {kEarlier, kProfiles}) {
+    delete_clients_files(path_, part);
+    // If it is empty, and no link.
+    rmdir((path_ / part).string().c_str());
   }
-  for (const Path& path : std::vector<Path>(std::filesystem::directory_iterator(path_), {})) {
-    const bool is_draft =
-        own.contains(path.stem()) && path.extension().native().size() == kDraftEnding.size();
-    if (own.contains(path.filename()) || is_draft) {
-      std::filesystem::remove(path);
-    }
-  }
-  std::filesystem::remove_all(path_ / kEarlier);
-  std::filesystem::remove_all(path_ / kProfiles);
 }
 
 std::string StateFolder::given_bundle() const {
@@ -228,11 +285,11 @@ std::vector<Path> StateFolder::find_profiles(std::span<const config::Bundle::Dec
   }
   std::vector<Path> profiles;
   std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator(path_ / kProfiles, ignored)) {
-    if (listed.contains(file.path())) {
-      profiles.push_back(file.path());
-    } else if (file.path().extension() == ".visits") {
-      std::filesystem::remove(file.path(), ignored);
+  for (const Path& file : clients_files(path_, kProfiles)) {
+    if (listed.contains(file)) {
+      profiles.push_back(file);
+    } else {
+      std::filesystem::remove(file, ignored);
     }
   }
   std::ranges::sort(profiles, std::greater(), [](const Path& path) { return file_size(path); });
@@ -272,9 +329,11 @@ void StateFolder::save(Note note, std::string_view content) const {
   }
 }
 
+Path StateFolder::address_count() const { return path_ / kAddresses; }
+
 Path StateFolder::profile_path(const config::Bundle::Decoy& decoy) const {
   const crypto::Key starter = crypto::hash(decoy.profile);
-  return path_ / kProfiles / (to_hex(ByteView(starter).first(8)) + ".visits");
+  return path_ / kProfiles / (to_hex(ByteView(starter).first(kProfileNameBytes)) + ".visits");
 }
 
 }  // namespace refract::io

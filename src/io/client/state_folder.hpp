@@ -13,11 +13,11 @@ inline constexpr Duration kLongestStop = 3s;
 
 // What the client keeps between runs: the bundle that pins its publisher, a newer one from the
 // tunnel, which decoys work, their profiles, and the day's bytes. Nothing in it names what the user
-// has visited.
+// has visited. The folder may also hold files of the user's, and none of those is changed.
 class StateFolder {
  public:
   // Throws Error if another client has it: the cap and the spacing hold only within one process.
-  explicit StateFolder(Path path);
+  explicit StateFolder(const Path& path);
   StateFolder(const StateFolder&) = delete;
   StateFolder& operator=(const StateFolder&) = delete;
   ~StateFolder();
@@ -26,8 +26,9 @@ class StateFolder {
 
   // The bundle to run with: `text`, or a newer one that came through the tunnel. The first bundle
   // pins its publisher. Throws Error if `text` is bad, has another publisher, is older than one
-  // given before, or has expired. `use` accepts the result by returning, and is offered the next
-  // older one if it throws. Nothing is stored unless it accepts one.
+  // given before, or has expired, or if the first would overwrite a user's file. `use` accepts the
+  // result by returning, and is offered the next older one if it throws. Nothing is stored unless
+  // it accepts one.
   config::Bundle admit(
       std::string_view text, WallTime now,
       const std::function<void(const config::Bundle&)>& use = [](auto&) {}) const;
@@ -40,7 +41,7 @@ class StateFolder {
   // After this, admit() takes any publisher. Returns the text for pin() to undo it with.
   [[nodiscard]] std::string unpin() const;
   void pin(std::string_view text) const;
-  // Deletes all that a client stores, and nothing else: the folder may be one of the user's own.
+  // Deletes all that a client stores, and nothing else.
   void wipe() const;
   // The text of the last bundle that was admitted. Only if it has a publisher.
   [[nodiscard]] std::string given_bundle() const;
@@ -61,7 +62,7 @@ class StateFolder {
   [[nodiscard]] std::string read(Note note) const;
   void save(Note note, std::string_view content) const;
   // The file that says how far the device has counted out its addresses.
-  [[nodiscard]] Path address_count() const { return path_ / "addresses"; }
+  [[nodiscard]] Path address_count() const;
 
  private:
   [[nodiscard]] Path profile_path(const config::Bundle::Decoy& decoy) const;

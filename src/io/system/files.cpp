@@ -1,9 +1,11 @@
 #include "io/system/files.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <list>
@@ -13,6 +15,8 @@
 
 namespace refract::io {
 namespace {
+
+constexpr std::string_view kDraftMark = ".draft-", kDraftBlank = "XXXXXX";
 
 [[noreturn]] void fail(std::string_view verb, const Path& path) {
   throw Error("cannot {} {}: {}", verb, path.string(), std::strerror(errno));
@@ -45,7 +49,7 @@ class Draft {
 
   void fill(std::string_view content, Access access) {
     make_folder(target_.parent_path());
-    name_ = target_.string().append(kDraftEnding);
+    name_ = target_.string().append(kDraftMark).append(kDraftBlank);
     const int file = os::create_unique(name_);
     if (file < 0) {
       fail("write", path_);
@@ -112,6 +116,20 @@ std::string read_text(const Path& path, size_t limit) {
     text.erase(0, 3);
   }
   return absl::StrReplaceAll(text, {{"\r\n", "\n"}, {"\r", "\n"}});
+}
+
+Path without_draft_ending(const Path& path) {
+  const std::string ending = path.extension().string();
+  const std::string_view filled = std::string_view(ending).substr(
+      ending.starts_with(kDraftMark) ? kDraftMark.size() : std::min<size_t>(1, ending.size()));
+  const auto all = [](std::string_view text, auto is) { return std::ranges::all_of(text, is); };
+  if (filled.size() != kDraftBlank.size() || !all(filled, absl::ascii_isalnum)) {
+    return path;
+  }
+  // Stored drafts may lack the mark. A word or a date, as in ".backup", is then a person's ending.
+  const bool is_persons = all(filled.substr(1), absl::ascii_islower) ||
+                          all(filled, absl::ascii_isupper) || all(filled, absl::ascii_isdigit);
+  return ending.starts_with(kDraftMark) || !is_persons ? Path(path).replace_extension() : path;
 }
 
 void write_file(const Path& path, std::string_view content, Access access) {

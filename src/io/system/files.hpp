@@ -20,9 +20,9 @@ std::string read_text(const Path& path, size_t limit = size_t{16} << 20);
 
 enum class Access : uint8_t { kPublic, kPrivate };
 
-// A file is first written beside its place, with an ending of this form. A power cut may leave
-// that.
-inline constexpr std::string_view kDraftEnding = ".XXXXXX";
+// A file is first written as a draft beside its place, and a power cut may leave that. Returns the
+// file that `path` is a draft of, or else `path`.
+Path without_draft_ending(const Path& path);
 
 // Replaces the file whole or not at all, even across a power cut, and makes its folder.
 void write_file(const Path& path, std::string_view content, Access access = Access::kPublic);

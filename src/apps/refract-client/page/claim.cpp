@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <vector>
 
 #include "io/system/os.hpp"
 
@@ -27,7 +28,13 @@ void Claim::publish(const std::string& url) const {
 std::string Claim::published() const { return io::read_file(folder_ / "address"); }
 
 void Claim::wipe() {
-  remove(choices_in(state_));
+  for (const io::Path& file :
+       std::vector<io::Path>(std::filesystem::directory_iterator(folder_), {})) {
+    if (const io::Path own = io::without_draft_ending(file);
+        own == choices_in(state_) || own == folder_ / "address") {
+      remove(file);
+    }
+  }
   release();
 }
 
