@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kPauseAfterLoss = 900ms;
 // Of one association. A relay keeps no more peers.
-constexpr size_t kMostNames = 256;
+constexpr size_t kMostPeers = 256;
 
 // Nobody expects an error for a multicast, and it is no business of a relay's.
 bool is_between_hosts(const auto& packet) {
@@ -76,11 +76,13 @@ bool Device::carry(const UdpPacket& datagram, Instant now) {
   if (association.stream) {
     association.expires = now + kAssociationLife;
     if (const IpAddress& address = datagram.destination.address; is_made_up(address)) {
-      if (association.sent_to.size() == kMostNames && !association.sent_to.contains(peer->host)) {
-        association.sent_to.clear();
-      }
-      association.sent_to[peer->host] = address;
       peer->host = names_.spelling_for_datagram(address);
+      auto& sent_to = association.sent_to;
+      if (sent_to.size() == kMostPeers && !sent_to.contains({peer->host, peer->port})) {
+        sent_to.erase(
+            std::ranges::min_element(sent_to, {}, [](const auto& each) { return each.second.at; }));
+      }
+      sent_to[{peer->host, peer->port}] = {address, now};
     }
     host_.send_datagram(*association.stream, *peer, datagram.payload);
   }
@@ -136,8 +138,9 @@ void Device::handle_datagram(StreamId id, const tunnel::Destination& peer, ByteV
   if (found == associations_.end()) {
     return;
   }
-  const auto named = found->sent_to.find(plain_name(peer.host).value_or(""));
-  const auto from = named != found->sent_to.end() ? named->second : IpAddress::parse(peer.host);
+  const auto named = found->sent_to.find({peer.host, peer.port});
+  const auto from =
+      named != found->sent_to.end() ? named->second.address : IpAddress::parse(peer.host);
   if (from && from->is_v4() == found->program.address.is_v4()) {
     found->expires = now + kAssociationLife;
     host_.write(UdpPacket{{*from, peer.port}, found->program, payload}.encode());

@@ -36,14 +36,20 @@ class Device {
   [[nodiscard]] Instant next_timer() const { return next_sweep_; }
 
  private:
+  struct SentTo {
+    IpAddress address;
+    Instant at;
+  };
+
   // For one UDP socket of a program.
   struct Association {
     Endpoint program;
     // Nothing if it has failed. Datagrams are then refused until it expires.
     std::optional<StreamId> stream;
     Instant expires;
-    // A name may have several addresses. Its answers come from the one that was last sent to.
-    std::map<std::string, IpAddress> sent_to;
+    // A name may have several addresses, each with its own spelling. A relay labels an answer with
+    // the spelling and port that it answers, so those are the key.
+    std::map<std::pair<std::string, uint16_t>, SentTo> sent_to;
   };
 
   void handle_syn(const tcp::Segment& syn, Instant now);

@@ -216,6 +216,22 @@ TEST_F(DeviceTest, ANameThatIsLookedUpAgainIsSpelledAnewOnlyForThoseWhoAsked) {
   EXPECT_EQ(names.name_at(second.address), "vpn.example");
 }
 
+TEST_F(DeviceTest, AnAnswerComesFromTheAddressThatItsRequestWentTo) {
+  std::vector<std::pair<Endpoint, std::string>> asked;
+  for (const uint16_t port : {3478, 5004, 5004}) {
+    wait(1s);
+    send_udp(at("192.0.2.53:53"), query_for("call.example"));
+    const Endpoint peer{IpAddress::from_bytes(ByteView(written.at(0)).last(4)), port};
+    send_udp(peer);
+    asked.emplace_back(peer, sent.back().second);
+  }
+  for (const auto& [peer, spelling] : asked) {
+    written.clear();
+    device.handle_datagram(sent.back().first, {spelling, peer.port}, as_bytes("yes"), now);
+    EXPECT_EQ(UdpPacket::parse(written.at(0)).value().source, peer);
+  }
+}
+
 TEST_F(DeviceTest, RefusesTheClientsOwnQuerySoThatItsServiceTriesTheNextServer) {
   send_udp(at("192.0.2.53:53"), query_for("own.example"));
   EXPECT_EQ(UdpPacket::parse(written.at(0)).value().payload[3] % 16, 5);
