@@ -30,10 +30,9 @@ MacContext hmac_with(std::string digest) {
 
 // HMAC() would look its algorithms up for each of the twenty calls before a client's Finished.
 Digest hmac(CipherSuite suite, ByteView key, ByteView bytes) {
-  static const MacContext sha256 = hmac_with("SHA256");
-  static const MacContext sha384 = hmac_with("SHA384");
-  const MacContext context(
-      EVP_MAC_CTX_dup((suite == CipherSuite::kAes256Gcm ? sha384 : sha256).get()));
+  static const EVP_MAC_CTX* const sha256 = hmac_with("SHA256").release();
+  static const EVP_MAC_CTX* const sha384 = hmac_with("SHA384").release();
+  const MacContext context(EVP_MAC_CTX_dup(suite == CipherSuite::kAes256Gcm ? sha384 : sha256));
   Digest result{.size = static_cast<uint8_t>(hash_size(suite))};
   require(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
           EVP_MAC_update(context.get(), bytes.data(), bytes.size()) == 1 &&

@@ -194,8 +194,9 @@ std::string Persona::to_json() const {
 }
 
 const Persona* builtin_persona(std::string_view name) {
-  static const std::array kPersonas{Persona::from_json(kChromiumJson),
-                                    Persona::from_json(kLibcurlJson)};
+  // Never destroyed, since a client may run while its program exits.
+  static const auto& kPersonas =
+      *new std::array{Persona::from_json(kChromiumJson), Persona::from_json(kLibcurlJson)};
   const auto* found =
       std::ranges::find(kPersonas, absl::AsciiStrToLower(std::string(name)), &Persona::name);
   return found == kPersonas.end() ? nullptr : found;

@@ -238,6 +238,24 @@ TEST_F(Library, ItLeavesTheProcessAsItWas) {
 }
 
 // The sanitizer finds what memory is left.
+// In a fresh process, so that the test's exit handler is the first, and so runs last.
+TEST_F(Library, AClientThatRunsAtExitIsStoppedBeforeItsLibrariesAreTornDown) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  static Library* test = nullptr;
+  const auto leave_running = [this] {
+    test = this;
+    std::atexit([] {
+      const bool has_stopped = io::os::lock_folder(test->folder_) >= 0;
+      const bool can_be_freed = test->stop();
+      const bool was_silent = test->statuses_.back().state != REFRACT_STOPPED;
+      std::filesystem::remove_all(test->folder_);
+      _exit(has_stopped && can_be_freed && was_silent ? 7 : 1);
+    });
+    std::exit(start() && await([this] { return !statuses_.empty(); }) ? 2 : 3);
+  };
+  EXPECT_EXIT(leave_running(), testing::ExitedWithCode(7), "");
+}
+
 TEST_F(Library, AHundredRunsLeaveNoDescriptor) {
   const auto decoy = listen_as_decoy();
   settings_.listen = "127.0.0.1:1080";

@@ -30,7 +30,13 @@ void Embedder::adopt_thread(const std::shared_ptr<Embedder>& embedder) {
   of_this_thread = embedder.get();
 }
 
-void Embedder::tell(std::function<void()> callback) { asio::post(callbacks_, std::move(callback)); }
+void Embedder::tell(std::function<void()> callback) {
+  asio::post(callbacks_, [this, callback = std::move(callback)] {
+    if (!is_muted_) {
+      callback();
+    }
+  });
+}
 
 void Embedder::log(LogLevel level, std::string line) {
   if (log_ && lines_waiting_ < kMostLinesWaiting) {
@@ -44,7 +50,7 @@ void Embedder::log(LogLevel level, std::string line) {
 
 bool Embedder::protect(int socket) {
   const std::lock_guard lock(mutex_);
-  return !protect_ || protect_(socket);
+  return !protect_ || (!is_muted_ && protect_(socket));
 }
 
 void Embedder::close() {

@@ -45,6 +45,8 @@ class Embedder : public std::enable_shared_from_this<Embedder> {
   void tell(std::function<void()> callback);
   void log(LogLevel level, std::string line);
   bool protect(int socket);
+  // No further callback begins, and a socket that needs protection is refused.
+  void mute() { is_muted_ = true; }
   // Waits for what has been told. The program hears no more, though a lookup may still be running.
   void close();
 
@@ -53,6 +55,7 @@ class Embedder : public std::enable_shared_from_this<Embedder> {
   std::mutex mutex_;
   Protect protect_;
   std::atomic<size_t> lines_waiting_ = 0;
+  std::atomic<bool> is_muted_ = false;
   asio::thread_pool callbacks_{1};
 };
 

@@ -89,6 +89,7 @@ void RunningClient::run() {
   ended.reset();
   state_.reset();
   report({.spent_today = last_report_.spent_today, .daily_cap = last_report_.daily_cap});
+  ended_.set_value();
 }
 
 void RunningClient::report(const ClientReport& report) {
@@ -124,12 +125,25 @@ bool RunningClient::serve(int connection) {
 }
 
 std::optional<std::string> RunningClient::stop() {
-  if (thread_.joinable()) {
-    post(&Service::take_leave);
-    thread_.join();
-    embedder_->close();
-  }
+  post(&Service::take_leave);
+  join();
+  embedder_->close();
   return failure_;
+}
+
+void RunningClient::begin_silent_stop() {
+  embedder_->mute();
+  post(&Service::take_leave);
+}
+
+void RunningClient::await_stop(std::chrono::steady_clock::time_point deadline) {
+  if (end_.wait_until(deadline) == std::future_status::ready) {
+    join();
+  }
+}
+
+void RunningClient::join() {
+  std::call_once(joined_, [this] { thread_.join(); });
 }
 
 }  // namespace refract::io

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <thread>
 
 #include "io/client/service.hpp"
@@ -31,10 +32,15 @@ class RunningClient {
   [[nodiscard]] bool serve(int connection);
   // Waits for the last callback. Returns why the client had failed before, if it had.
   std::optional<std::string> stop();
+  // For a program that exits: its callbacks may no longer work, and this thread may be within one.
+  // The first begins a stop without them, and the second waits for that. stop() may still follow.
+  void begin_silent_stop();
+  void await_stop(std::chrono::steady_clock::time_point deadline);
 
  private:
   void start(const ClientSettings& settings);
   void run();
+  void join();
   void report(const ClientReport& report);
   template <typename Call>
   void post(Call call);
@@ -48,6 +54,9 @@ class RunningClient {
   std::unique_ptr<Service> service_;
   std::optional<Endpoint> proxy_;
   std::optional<std::string> failure_;
+  std::promise<void> ended_;
+  std::future<void> end_ = ended_.get_future();
+  std::once_flag joined_;
   std::thread thread_;
 };
 

@@ -2,8 +2,8 @@
 
 // What the functions of refract.h share: the client's type, and errors in place of exceptions.
 
-#include "io/client/running_client.hpp"
 #include "io/library/refract.h"
+#include "io/library/stop_at_exit.hpp"
 
 struct refract_client {
   explicit refract_client(const refract::io::ClientSettings& settings)
@@ -11,6 +11,7 @@ struct refract_client {
 
   refract::io::RunningClient running;
   std::string proxy;
+  refract::io::StopAtExit stop_at_exit{running};
 };
 
 namespace refract::io {

@@ -154,7 +154,8 @@ const char* refract_version(void);
 refract_client* refract_start(const refract_settings* settings, refract_error* error);
 
 /* Resets the streams that are open, takes up to 3 s to tell the relay, and frees the client. No
- * callback follows. Returns false if the client had failed before. NULL is ignored. */
+ * callback follows. Returns false if the client had failed before. NULL is ignored.
+ * A client that still runs at exit() is stopped then, without callbacks. */
 bool refract_stop(refract_client* client, refract_error* error);
 
 /* The proxy's address and port, or NULL if there is none. It lasts as long as the client. */
