@@ -895,6 +895,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3965: a client's repeat just before a renewal ended a long flow (fixed)](fixed/3965-a-repeat-before-a-renewal-ended-a-long-flow.md)
 - [Bug 3980: a visit ended with an alert if its tunnel ended during the claim](fixed/3980-a-tunnel-ends-during-a-claim.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
+- [Bug 5000: a program closed in a dead uplink, and its site never got the FIN (fixed)](fixed/5000-a-fin-is-lost-in-a-dead-uplink.md)
+- [Bug 5003: a clean close became a reset, and netcat lost the end of a file (fixed)](fixed/5003-a-clean-close-becomes-a-reset.md)
 - [Bug 5201: the client deleted the user's own files](fixed/5201-the-client-deleted-the-users-files.md)
 - [Bug 5203: the device gave UDP answers the wrong source](fixed/5203-udp-answers-had-the-wrong-source.md)
 - [Bug 5204: a program could crash if it exited while its client ran](fixed/5204-an-exit-with-a-running-client-crashed.md)

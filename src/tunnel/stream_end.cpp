@@ -29,11 +29,11 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
   const auto is_complete = [&] { return sending_ == Sending::kDelivered && has_fin(receiving_); };
   const bool was_complete = is_complete();
   observe(parts);
-  if (is_complete() && !was_complete) {
+  const auto ending = outcome(parts);
+  if ((is_complete() && !was_complete) || (ending == Ending::kReset && has_lost_nothing(parts))) {
     connection.close();
   }
-  const auto ending = outcome(parts);
-  if (!ending && connection.broken() && tunnel.role() == Role::kClient) {
+  if (!ending && connection.broken()) {
     tunnel.announce_departure(id);
   }
   return ending;
@@ -47,8 +47,8 @@ void StreamEnd::report(Sending::Event event, const Parts& parts) {
 }
 
 void StreamEnd::report(Receiving::Event event, const Parts& parts) {
-  const Receiving::State before = std::exchange(receiving_, Receiving::kNext[receiving_][event]);
-  if (has_fin(receiving_) && !has_fin(before)) {
+  receiving_ = Receiving::kNext[receiving_][event];
+  if (has_fin(receiving_) && !std::exchange(sent_fin_, true)) {
     parts.connection.finish();
   }
   if (receiving_ == Receiving::kTaken || receiving_ == Receiving::kDone) {
@@ -81,6 +81,11 @@ void StreamEnd::observe(const Parts& parts) {
     report_if(is_clean, Receiving::kCleanEnd);
     report_if(sending_ == Sending::kOpen || sending_ == Sending::kDelivered, Receiving::kMayFin);
     report_if(is_clean && !awaits_reader(parts), Receiving::kAllTaken);
+    if (receiving_ == Receiving::kDone && sending_ == Sending::kOpen &&
+        tunnel.program_has_gone(id) && connection.backlog() == 0) {
+      tunnel.seal(id);
+      report(Sending::kAllRead, parts);
+    }
   }
 }
 
@@ -100,11 +105,14 @@ std::optional<Ending> StreamEnd::outcome(const Parts& parts) {
     return Ending::kFinished;
   } else if (receiving_ == Receiving::kDone) {
     is_over = lost;
-  } else {
-    // It has gone, and lost nothing. Said any sooner, that would hurry the reader of its bytes.
-    is_over = connection.broken() && sending_ == Sending::kDelivered;
   }
   return is_over ? std::optional(Ending::kReset) : std::nullopt;
+}
+
+bool StreamEnd::has_lost_nothing(const Parts& parts) const {
+  auto& [tunnel, id, connection, lost, now] = parts;
+  return sent_fin_ && connection.undelivered() == 0 && !tunnel.has_written(id) && dropped_ == 0 &&
+         connection.backlog() == 0;
 }
 
 // One who is blocked in writing waits all through an outage, and must not wait anew for its error.
@@ -141,7 +149,7 @@ bool StreamEnd::is_error_due(const Parts& parts) {
     return stood >= kLongPatience;
   }
   if (stood >= kPatience && std::exchange(drained_for_, progressed_) != progressed_) {
-    drop_input(parts);
+    dropped_ += drop_input(parts);
   }
   return stood >= kLongPatience || (stood >= kPatience && connection.backlog() > 0);
 }

@@ -19,6 +19,8 @@ namespace refract::tunnel {
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
+//   The other side is then closed as if it had finished, since a reset may destroy unread bytes.
+// - Nor does any later error reset one who has a whole stream and its FIN, and has sent nothing.
 // - A program that writes to a lost tunnel gets its error at once, even if it is reading.
 class StreamEnd {
  public:
@@ -53,6 +55,7 @@ class StreamEnd {
   void observe(const Parts& parts);
   [[nodiscard]] std::optional<Ending> outcome(const Parts& parts);
 
+  [[nodiscard]] bool has_lost_nothing(const Parts& parts) const;
   void count_patience(const Parts& parts);
   bool is_error_due(const Parts& parts);
   static size_t drop_input(const Parts& parts);
@@ -62,6 +65,9 @@ class StreamEnd {
 
   Sending::State sending_ = Sending::kOpen;
   Receiving::State receiving_ = Receiving::kOpen;
+
+  // Unlike `receiving_`, this outlasts an error.
+  bool sent_fin_ = false;
 
   // The rest only times an error that waits for its reader.
   bool is_client_gone_ = false;

@@ -331,13 +331,48 @@ def test_a_close_stays_clean_while_its_last_bytes_wait_in_the_client(lab):
         assert in_brief(read(destination)) == [f"{sent} bytes", "end"]
 
 
-def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
-    program, destination = connect(lab)
+def is_held(lab, host, link):
+    """Whether a process on that host has the other end of the link."""
+    return "users:" in lab.output(host, [
+        "ss", "-Htnp", f"sport = {link.getpeername()[1]} and dport = {link.getsockname()[1]}"])
+
+
+@pytest.mark.parametrize("proxy_port, exit_host", [(station.PROXY_PORT, "relay0"),
+                                                   (DIRECT_PROXY, "client0")])
+def test_a_stream_goes_with_its_program_and_leaves_its_destination_no_error(lab, proxy_port,
+                                                                            exit_host):
+    """On an error netcat drops what it has yet to read, and on Windows any program loses that."""
+    program, destination = connect(lab, proxy_port)
     with program:
         program.sendall(b"request")
+        assert read(destination, 3) == (b"req", "enough")
+        assert is_held(lab, exit_host, destination)
     with destination:
-        assert read(destination) == (b"request", "end")
+        wait_until(lambda: not is_held(lab, exit_host, destination), "the stream's end", PATIENCE)
+        assert destination.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+        assert read(destination) == (b"uest", "end")
+        destination.sendall(b"too late")
         assert await_error(destination) == "error"
+
+
+@pytest.mark.parametrize("proxy_port", [station.PROXY_PORT, DIRECT_PROXY])
+def test_a_stream_goes_with_its_destination_and_leaves_its_program_no_error(lab, proxy_port):
+    program, destination = connect(lab, proxy_port)
+    with program:
+        program.sendall(b"request")
+        assert read(destination, 7) == (b"request", "enough")
+        destination.sendall(b"answer")
+        destination.shutdown(socket.SHUT_WR)
+        fin = select.poll()
+        fin.register(program, select.POLLRDHUP)
+        assert fin.poll(PATIENCE * 1000) and is_held(lab, "client0", program)
+        # As its kernel would answer a keep-alive, a minute after a close.
+        reset(destination)
+        wait_until(lambda: not is_held(lab, "client0", program), "the stream's end", PATIENCE)
+        assert program.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+        assert read(program) == (b"answer", "end")
+        program.sendall(b"too late")
+        assert await_error(program) == "error"
 
 
 @pytest.fixture

@@ -271,6 +271,63 @@ TEST_P(StreamEndTest, ASenderThatFinishedAndWentHurriesNoReader) {
   EXPECT_TRUE(settled()) << "though the reader never closed";
 }
 
+// The reset is its kernel's answer to a keep-alive, a minute after it has closed.
+TEST_P(StreamEndTest, OneThatFinishedAndWentLeavesItsReaderACleanEnd) {
+  to_.unread = 10;
+  from_.unread = kLittle;
+  from_.sent_fin = true;
+  run(1min);
+  from_.sent_reset = true;
+  run(1s);
+  EXPECT_EQ(from_.got, 10);
+  EXPECT_EQ(to_.got, kLittle);
+  EXPECT_TRUE(to_.got_fin && to_.closed);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, BytesThatCrossTheNewsOfItsGoingAreAnError) {
+  from_.sent_fin = true;
+  run(1s);
+  from_.sent_reset = true;
+  to_.unread = 10;
+  client_.step(now_);
+  relay_.step(now_);
+  run(1s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_FALSE(to_.closed);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, ALostTunnelResetsNoReaderOfAWholeStreamWhoHasSentNothing) {
+  from_.unread = kLittle;
+  from_.sent_fin = true;
+  run(5s);
+  reader_.lost = true;
+  run(1s);
+  EXPECT_TRUE(reader_.ending && to_.got_fin && to_.closed);
+}
+
+TEST_P(StreamEndTest, NorDoesAnErrorBehindItsFin) {
+  from_.unread = 1000;
+  from_.sent_fin = true;
+  run(5s);
+  sender_.rule.cut();
+  run(1s);
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+  EXPECT_TRUE(reader_.ending && to_.got_fin && to_.closed);
+}
+
+TEST_P(StreamEndTest, ButOneWhoseBytesMayBeLostIsReset) {
+  to_.unread = 10;
+  from_.appetite = 0;
+  from_.sent_fin = true;
+  run(5s);
+  reader_.lost = true;
+  run(1s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_FALSE(to_.closed);
+}
+
 TEST_P(StreamEndTest, WhatIsSentToOneThatWentIsAnError) {
   from_.unread = kMuch;
   from_.sent_fin = from_.sent_reset = true;
