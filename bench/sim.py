@@ -15,7 +15,7 @@ CORE_FAULTS = ("kill-relay,pause-relay,cut-relay,kill-tap,pause-tap,cut-tap,wipe
                "long-cut-tap,reroute,freeze,reset,alter")
 TIMING_FAULTS = f"{CORE_FAULTS},cut-pair,change-fleet,unplug-tap,slow-tap,stop-relay,stop-tap"
 WARDEN_FAULTS = ("long-cut-tap,power-tap,slow-tap,unplug-tap,wipe-tap,cut-tap,kill-relay,reroute,"
-                 "kill-warden,pause-warden,cut-warden,kill-hook,take-back,drain-tap")
+                 "kill-warden,pause-warden,cut-warden,kill-hook,stall-hook,take-back,drain-tap")
 
 
 def simulate(*arguments: object, program: Path = BIN / "refract-sim",

@@ -103,6 +103,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Taps
 
+- [A hook that looks afresh, and never reloads BIRD](decisions/hook-without-configure.md)
 - [Removing leases](decisions/no-leases.md)
 - [One owner for what a shard knows of its taps](decisions/route-group.md)
 - [The tap's corner cases](decisions/tap-corner-cases.md)

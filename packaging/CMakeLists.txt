@@ -28,7 +28,13 @@ install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions C
 
 if(REFRACT_STATION)
   install_documents(station)
-  install(PROGRAMS refract-bird-hook TYPE BIN COMPONENT station)
+  # Python finds the hook's parts in the folder that the link leads to.
+  install(PROGRAMS refract-bird-hook DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT station)
+  install(DIRECTORY bird_hook DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT station
+          PATTERN __pycache__ EXCLUDE)
+  file(CREATE_LINK ../${CMAKE_INSTALL_DATADIR}/refract/refract-bird-hook
+       ${CMAKE_CURRENT_BINARY_DIR}/refract-bird-hook SYMBOLIC)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/refract-bird-hook TYPE BIN COMPONENT station)
   install(FILES systemd/refract-tap@.service systemd/refract-relay@.service
                 systemd/refract-warden@.service systemd/refract-bird-hook@.service
                 systemd/refract-survey.service systemd/refract-survey.timer

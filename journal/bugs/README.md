@@ -145,7 +145,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
 - [Bug 3960: a successor that doubts the first bytes skips IP IDs (open)](open/3960-a-doubting-successor-skips-ip-ids.md)
 - [Bug 3961: idle connections use up a user's only decoy (open)](open/3961-idle-connections-use-up-a-decoy.md)
-- [Bug 3962: a take-back during a handshake counts as an unwatched handoff (open)](open/3962-a-take-back-during-a-handshake.md)
+- [Bug 3962: decoys are heard on the live flows of a link that is taken back (open)](open/3962-a-take-back-exposes-live-flows.md)
 - [Bug 3966: in a starved lab, the promise check counts what the fault model allows (open)](open/3966-a-starved-lab-is-blamed-on-the-station.md)
 - [Bug 3967: the promise check's new users all went to the emptier relay (open)](open/3967-newcomers-all-went-to-the-emptier-relay.md)
 - [Bug 3968: a plain flow idled for longer than its recorded visit (open)](open/3968-a-plain-flow-outwaited-its-script.md)
@@ -897,7 +897,17 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
 - [Bug 5000: a program closed in a dead uplink, and its site never got the FIN (fixed)](fixed/5000-a-fin-is-lost-in-a-dead-uplink.md)
 - [Bug 5003: a clean close became a reset, and netcat lost the end of a file (fixed)](fixed/5003-a-clean-close-becomes-a-reset.md)
+- [Bug 5100: the hook kept a working link closed while the carrier had no other way (fixed)](fixed/5100-a-working-link-stayed-closed.md)
+- [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
+- [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)
+- [Bug 5106: a session with no routes kept the warden from closing any link (fixed)](fixed/5106-a-session-without-routes-disarmed-the-warden.md)
 - [Bug 5201: the client deleted the user's own files](fixed/5201-the-client-deleted-the-users-files.md)
 - [Bug 5203: the device gave UDP answers the wrong source](fixed/5203-udp-answers-had-the-wrong-source.md)
 - [Bug 5204: a program could crash if it exited while its client ran](fixed/5204-an-exit-with-a-running-client-crashed.md)
 - [Bug 5207: a `chdir` moved the state, and renewed the cap](fixed/5207-a-chdir-moved-the-state.md)
+- [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
+- [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
+- [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)
+- [Bug 5703: the hook could not serve taps whose names have capitals (fixed)](fixed/5703-the-hook-could-not-serve-taps-with-capitals.md)
+- [Bug 5704: a warden was ready though its hook could not reach BIRD (fixed)](fixed/5704-ready-though-the-hook-could-not-reach-bird.md)
+- [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)

@@ -42,7 +42,7 @@ Each part ran by itself, as `./run bench promises --part PART --seed N --save FI
 | 7 `silent_cut` in `lasting` | [Bug 3961](../bugs/open/3961-idle-connections-use-up-a-decoy.md), new: idle connections used up that user's one decoy |
 | 1 `silent_cut` in `egress` | The relay's TCP tried again 67 s after an outage (bug 3493) |
 | 1 `silent_cut` in `direct` | [Bug 3963](../bugs/fixed/3963-a-lost-reset-took-a-minute.md), new and fixed |
-| 11 `unwatched` in `routed` | [Bug 3962](../bugs/open/3962-a-take-back-during-a-handshake.md), new: a link was taken back during their handshakes. The decoy was heard on five |
+| 11 `unwatched` in `routed` | [Bug 3962](../bugs/open/3962-a-take-back-exposes-live-flows.md), new: a link was taken back during their handshakes. The decoy was heard on five |
 | 2 `broken_fallback` | The gate was wiped at the claim, and the relay then killed (bug 13) |
 | 3 `too_soon` in `lasting` | Each flow had a successor that had run for under 60 ms, which fits bug 710 |
 

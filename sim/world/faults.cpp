@@ -148,7 +148,9 @@ void Faults::strike_warden(const Strike& what, Duration lasting) {
     case Fault::kCutWarden:
       return warden->cut(lasting, ways_of(what));
     case Fault::kKillHook:
-      return warden->lose_hook(lasting);
+      return warden->restart_hook(lasting);
+    case Fault::kStallHook:
+      return warden->stall_hook(lasting);
     case Fault::kTakeBack:
       return warden->hook().take_back();
     default:

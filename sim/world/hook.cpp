@@ -5,6 +5,7 @@
 #include "sim/world/network.hpp"
 #include "sim/world/router.hpp"
 #include "sim/world/tap_node.hpp"
+#include "warden/link.hpp"
 
 namespace refract::sim {
 
@@ -28,7 +29,10 @@ bool Hook::may_close(Verb verb, unsigned tap) const {
       (routing(other) == Routing::kClosed ? has_drained : has_spare) = true;
     }
   }
-  return has_spare && (!is_up(tap) || (verb == Verb::kDrain && !has_drained));
+  const bool is_safe =
+      !other_routes_.contains(tap) || world_.scenario.plant == Plant::kTrustingHook;
+  const bool stays = links_.contains(tap) && links_.at(tap).is_by_hand;
+  return is_safe && has_spare && (!is_up(tap) || (verb == Verb::kDrain && !has_drained && !stays));
 }
 
 void Hook::obey(Verb verb, unsigned tap, const Answer& answer) {
@@ -49,7 +53,7 @@ void Hook::obey(Verb verb, unsigned tap, const Answer& answer) {
 }
 
 void Hook::close(unsigned tap, const Timeline::Action& then) {
-  links_.try_emplace(tap);
+  links_[tap].is_to_open = false;
   const auto is_wanted = [this, takings = takings_] { return takings == takings_; };
   const auto effect = [=, this] {
     if (is_wanted()) {
@@ -61,7 +65,13 @@ void Hook::close(unsigned tap, const Timeline::Action& then) {
       world_.judge.count("warden: links closed");
       world_.trace(fmt::format("HOOK closes the link of node {}", 1 + tap));
       links_[tap] = {Routing::kClosed, std::min(links_[tap].closed_at, world_.now())};
+      if (other_routes_.contains(tap)) {
+        await_other_route(tap);
+      }
     } else {
+      if (routing(tap) == Routing::kTakenBack) {
+        links_[tap].taken_back_at = world_.now();
+      }
       world_.network->open(tap, Closer::kHook);
     }
     then();
@@ -84,20 +94,54 @@ void Hook::open(unsigned tap, const Timeline::Action& then) {
   });
 }
 
-void Hook::take_back() {
+void Hook::await_other_route(unsigned tap) {
+  if (is_up(tap)) {
+    return world_.network->open(tap, Closer::kHook);
+  }
+  world_.timeline.after(10ms, [=, this] { await_other_route(tap); });
+}
+
+void Hook::give_up_links(bool is_by_hand) {
   const Plant plant = world_.scenario.plant;
   ++takings_;
   for (auto& [tap, link] : links_) {
     if (link.routing == Routing::kClosed) {
       world_.judge.count("warden: links taken back");
       world_.trace(fmt::format("HOOK takes the link of node {} back", 1 + tap));
-      link.taken_back_at = world_.now();
+      link.is_to_open = true;
+      link.is_by_hand = is_by_hand;
     }
     if (link.routing == Routing::kClosed && plant != Plant::kSilentTakeBack) {
       link.routing = Routing::kTakenBack;
       link.is_denied = plant == Plant::kCoyHook;
-      hang_up_();
+      hang_up_(!is_by_hand);
     }
+  }
+}
+
+void Hook::open_taken_back() {
+  for (auto& [tap, link] : links_) {
+    if (std::exchange(link.is_to_open, false)) {
+      link.taken_back_at = world_.now();
+      world_.network->open(tap, Closer::kHook);
+    }
+  }
+}
+
+void Hook::take_back() {
+  give_up_links(true);
+  const bool waits = world_.scenario.plant != Plant::kImpatientHook;
+  world_.timeline.after(waits ? warden::Link::kProofLife : 0s, [this, takings = takings_] {
+    if (takings == takings_) {
+      open_taken_back();
+    }
+  });
+}
+
+void Hook::take_back_at_once() {
+  give_up_links(false);
+  open_taken_back();
+  for (const auto& [tap, link] : links_) {
     if (world_.network->is_closed(tap, Closer::kHook)) {
       world_.network->open(tap, Closer::kHook);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/world/world.hpp"
 #include "warden/orders.hpp"
@@ -12,14 +13,20 @@ namespace refract::sim {
 class Hook {
  public:
   using Answer = std::function<void(const warden::LinkStatus&)>;
+  // Unless it is sure to be heard, a stalled connection hides it.
+  using HangUp = std::function<void(bool is_heard)>;
 
-  Hook(World& world, std::function<void()> hang_up) : world_(world), hang_up_(std::move(hang_up)) {}
+  Hook(World& world, HangUp hang_up) : world_(world), hang_up_(std::move(hang_up)) {}
 
   // One at a time. The answer comes later, even if the hook has hung up meanwhile.
   void obey(warden::Order::Verb verb, unsigned tap, const Answer& answer);
   [[nodiscard]] bool is_busy() const { return is_busy_; }
-  // Opens every link that it has closed.
+  // Opens every link that it has closed, once no answer of its own counts any longer.
   void take_back();
+  // The simulated network cannot be without a link, so this stands for that wait too.
+  void take_back_at_once();
+  // The carrier has a route of its own over that link, which is there whenever the link is up.
+  void add_other_route(unsigned tap) { other_routes_.insert(tap); }
   // A warden has started, and knows nothing.
   void note_new_warden();
 
@@ -33,6 +40,8 @@ class Hook {
     // When it was first closed, and last taken back, since it was last opened.
     Instant closed_at = kNever;
     Instant taken_back_at = Instant::min();
+    bool is_to_open = false;
+    bool is_by_hand = false;
     // A planted bug calls it open.
     bool is_denied = false;
   };
@@ -41,9 +50,13 @@ class Hook {
   [[nodiscard]] bool may_close(warden::Order::Verb verb, unsigned tap) const;
   void close(unsigned tap, const Timeline::Action& then);
   void open(unsigned tap, const Timeline::Action& then);
+  void give_up_links(bool is_by_hand);
+  void open_taken_back();
+  void await_other_route(unsigned tap);
 
   World& world_;
-  std::function<void()> hang_up_;
+  HangUp hang_up_;
+  std::set<unsigned> other_routes_;
   std::map<unsigned, Link> links_;
   bool is_busy_ = false;
   unsigned takings_ = 0;

@@ -111,7 +111,7 @@ void Network::close(unsigned tap, Closer by) {
       has_link |= may_route(tap, other);
     }
     if (!has_link) {
-      warden->hook().take_back();
+      warden->hook().take_back_at_once();
     }
   }
   for (Route& route : routes_) {

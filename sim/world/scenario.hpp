@@ -47,14 +47,16 @@ enum class Fault : uint8_t {
   kTakeBack,
   // The operator drains the tap, and resumes it.
   kDrainTap,
+  // Nothing passes between the warden and its hook, not even a hanging up.
+  kStallHook,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"kill-relay",   "pause-relay", "cut-relay",  "kill-tap",     "pause-tap",
-     "cut-tap",      "wipe-tap",    "power-tap",  "long-cut-tap", "reroute",
-     "freeze",       "reset",       "alter",      "cut-pair",     "change-fleet",
-     "unplug-tap",   "slow-tap",    "stop-relay", "stop-tap",     "kill-warden",
-     "pause-warden", "cut-warden",  "kill-hook",  "take-back",    "drain-tap"});
+    {"kill-relay", "pause-relay", "cut-relay",    "kill-tap",   "pause-tap", "cut-tap",
+     "wipe-tap",   "power-tap",   "long-cut-tap", "reroute",    "freeze",    "reset",
+     "alter",      "cut-pair",    "change-fleet", "unplug-tap", "slow-tap",  "stop-relay",
+     "stop-tap",   "kill-warden", "pause-warden", "cut-warden", "kill-hook", "take-back",
+     "drain-tap",  "stall-hook"});
 
 // What a cut loses: all that a node sends, all that is sent to it, or both. Of a pair, the tap's.
 enum class Ways : uint8_t { kInward, kOutward, kBoth };
@@ -127,6 +129,12 @@ enum class Plant : uint8_t {
   kDisorderlyHook,
   // It takes a link back, and goes on calling it closed.
   kSilentTakeBack,
+  // It takes a link back at once, though its last `closed` still counts.
+  kImpatientHook,
+  // While it stalls, its last answers are repeated to the warden.
+  kOutdatedHook,
+  // It does not look for other routes over a link before it closes it.
+  kTrustingHook,
   // It calls a link that it has taken back open.
   kCoyHook,
   // It tells a warden that has restarted that every link is open.

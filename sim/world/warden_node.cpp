@@ -45,12 +45,17 @@ void WardenNode::kill(Duration lasting) {
   if (core_) {
     core_.reset();
     received_.clear();
-    lose_hook(0s);
+    restart_hook(0s);
     world_.timeline.after(lasting, [this] { boot(); });
   }
 }
 
-void WardenNode::lose_hook(Duration lasting) {
+void WardenNode::note_hanging_up(bool is_heard) {
+  stalled_until_ = is_heard ? world_.now() : stalled_until_;
+  restart_hook(0s);
+}
+
+void WardenNode::restart_hook(Duration lasting) {
   ++connections_;
   has_lost_hook_ = true;
   answer_.reset();
@@ -58,7 +63,7 @@ void WardenNode::lose_hook(Duration lasting) {
 }
 
 bool WardenNode::vouches_for(unsigned tap) const {
-  return core_ && core_->wards().at(1 + tap).link.duty() == Duty::kInUse;
+  return core_ && link(tap).duty() == Duty::kInUse;
 }
 
 void WardenNode::handle_datagram(ByteView datagram) {
@@ -73,13 +78,7 @@ void WardenNode::settle() {
     return alarm_.set(core_ ? paused_until_ : kNever);
   }
   const Instant now = local_now();
-  if (std::exchange(has_lost_hook_, false)) {
-    core_->lose_hook(now);
-  }
-  if (const auto answer = std::exchange(answer_, std::nullopt)) {
-    core_->handle_status(*answer, now);
-  }
-  give_order();
+  exchange_with_hook(now);
   for (const Bytes& datagram : std::exchange(received_, {})) {
     core_->handle_datagram(datagram, now);
   }
@@ -93,9 +92,23 @@ void WardenNode::settle() {
   alarm_.set(to_global(core_->next_timer()));
 }
 
-void WardenNode::give_order() {
+void WardenNode::exchange_with_hook(Instant now) {
+  if (world_.now() < stalled_until_) {
+    if (world_.scenario.plant == Plant::kOutdatedHook) {
+      core_->handle_status(last_answers_[asked_], now);
+      asked_ = core_->take_order(now).value_or(warden::Order{}).tap;
+    }
+    return;
+  }
+  if (std::exchange(has_lost_hook_, false)) {
+    core_->lose_hook(now);
+  }
+  if (const auto answer = std::exchange(answer_, std::nullopt)) {
+    core_->handle_status(last_answers_[asked_] = *answer, now);
+  }
   const bool is_free = hook_back_at_ <= world_.now() && !hook_.is_busy();
-  if (const auto order = is_free ? core_->take_order(local_now()) : std::nullopt) {
+  if (const auto order = is_free ? core_->take_order(now) : std::nullopt) {
+    asked_ = order->tap;
     hook_.obey(order->verb, world_.station.fleet.tap(order->tap).id - 1,
                [this, connection = connections_](const warden::LinkStatus& status) {
                  if (connection == connections_) {
@@ -113,7 +126,8 @@ void WardenNode::tamper(Bytes& datagram) {
   if (plant == Plant::kNoRecall || plant == Plant::kEarlyRecall) {
     rewrite<WardenPing>(datagram, keys, [&](WardenPing& ping) {
       withheld_[header.to.node] = ping.recall;
-      ping.recall = plant == Plant::kEarlyRecall && core_->wards().at(header.to.node).is_stood_in();
+      ping.recall = plant == Plant::kEarlyRecall &&
+                    core_->wards().at(header.to.node).is_stood_in(local_now());
     });
     rewrite<WardenPong>(datagram, keys,
                         [&](WardenPong& pong) { pong.recalled = withheld_[header.from.node]; });

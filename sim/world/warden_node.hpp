@@ -18,9 +18,17 @@ class WardenNode : public Node, private backplane::Sink {
   void pause(Duration lasting) { paused_until_ = std::max(paused_until_, world_.now() + lasting); }
   void cut(Duration lasting, Ways ways) { cut_until(world_.now() + lasting, ways); }
   // Its connection to the hook breaks, and cannot be made again for so long.
-  void lose_hook(Duration lasting);
+  void restart_hook(Duration lasting);
+  // For so long, nothing passes over that connection, and no new one can be made.
+  void stall_hook(Duration lasting) {
+    stalled_until_ = std::max(stalled_until_, world_.now() + lasting);
+  }
 
   [[nodiscard]] Hook& hook() { return hook_; }
+  [[nodiscard]] std::optional<std::string> trouble() const { return core_->trouble(local_now()); }
+  [[nodiscard]] const warden::Link& link(unsigned tap) const {
+    return core_->wards().at(1 + tap).link;
+  }
   // It says that the tap has missed no flow.
   [[nodiscard]] bool vouches_for(unsigned tap) const;
 
@@ -30,13 +38,14 @@ class WardenNode : public Node, private backplane::Sink {
   }
   void boot();
   void settle();
-  void give_order();
+  void exchange_with_hook(Instant now);
+  void note_hanging_up(bool is_heard);
   // A planted bug changes a datagram to or from the warden.
   void tamper(Bytes& datagram);
 
   unsigned group_;
   std::optional<warden::Warden> core_;
-  Hook hook_{world_, [this] { lose_hook(100ms); }};
+  Hook hook_{world_, [this](bool is_heard) { note_hanging_up(is_heard); }};
   Alarm alarm_{world_.timeline, [this] { settle(); }};
   std::vector<Bytes> sent_;
   // What has come and is yet to be read.
@@ -45,6 +54,10 @@ class WardenNode : public Node, private backplane::Sink {
   bool has_lost_hook_ = false;
   unsigned connections_ = 0;
   Instant hook_back_at_;
+  Instant stalled_until_;
+  // By tap, for a planted bug.
+  std::map<std::string, warden::LinkStatus> last_answers_;
+  std::string asked_;
   Instant paused_until_;
   // By tap's id: the recall that a planted bug has kept from it.
   std::map<uint16_t, uint64_t> withheld_;

@@ -26,6 +26,9 @@ void Flow::decide(Instant now) {
   }
   const Handoff::Decision decision = following->handoff->decide(notices_, now);
   if (const auto* claim = std::get_if<backplane::Claim>(&decision)) {
+    if (context_.group.has_lost_stand_in(notices_.flow().key.client.address, now)) {
+      return give_up(Outcome::kTapSilent, now);
+    }
     state_ = Claiming{std::move(*following), now + backplane::kOwnLease};
     notices_.claim(*claim, handoff()->offered_at() + backplane::kStaleGrant, now);
   } else if (const auto* outcome = std::get_if<Outcome>(&decision)) {

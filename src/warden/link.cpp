@@ -32,7 +32,18 @@ void Link::move_to(Duty duty, Instant now) {
   wanted_.reset();
 }
 
+void Link::forget_status(std::string why, Instant now) {
+  status_ = {.remark = std::move(why)};
+  ask_at_ = now;
+  if (duty_ == Duty::kStandingIn) {
+    move_to(Duty::kRecalling, now);
+  }
+}
+
 void Link::review(const Facts& facts, Instant now) {
+  if (status_.is_closed() && answered_for_ + kProofLife <= now) {
+    forget_status("its last answer is over a second old", now);
+  }
   // A tap that holds back keeps P1 by itself, at a cost to ordinary connections. So it is spared
   // routes only while all else is well.
   const bool is_unready = duty_ == Duty::kInUse && facts.holds_back && !facts.another_is_missing;
@@ -81,18 +92,26 @@ std::optional<Verb> Link::take_order(Instant now) {
   } else if (ask_at_ <= now) {
     under_way_ = Verb::kStatus;
   }
+  asked_at_ = now;
   return under_way_;
 }
 
 void Link::handle_status(LinkStatus status, Instant now) {
   const Verb asked = std::exchange(under_way_, std::nullopt).value_or(Verb::kStatus);
   status_ = std::move(status);
-  ask_at_ = now + kAskInterval;
+  answered_for_ = asked_at_;
+  // A slow answer leaves less of its life.
+  ask_at_ = std::max(now, asked_at_ + kAskInterval);
+  if (status_.routing != Routing::kUnknown) {
+    const bool was_taken_back = is_taken_back_;
+    is_taken_back_ = status_.routing == Routing::kTakenBack;
+    take_backs_ += is_taken_back_ && !was_taken_back ? 1 : 0;
+  }
   wanted_.reset();
   const bool is_open = status_.routing == Routing::kOpen;
   if (asked != Verb::kStatus) {
     const bool has_obeyed = asked == Verb::kOpen ? is_open : status_.is_closed();
-    order_at_ = has_obeyed ? now : ask_at_;
+    order_at_ = has_obeyed ? now : now + kAskInterval;
     refusal_ = has_obeyed ? "" : status_.remark;
   }
   if (status_.is_closed()) {
@@ -108,12 +127,8 @@ void Link::handle_status(LinkStatus status, Instant now) {
 }
 
 void Link::lose_hook(Instant now) {
-  status_ = {};
   wanted_ = under_way_ = std::nullopt;
-  ask_at_ = now;
-  if (duty_ == Duty::kStandingIn) {
-    move_to(Duty::kRecalling, now);
-  }
+  forget_status("it has yet to answer", now);
 }
 
 uint64_t Link::recall(Instant now) const {

@@ -52,6 +52,10 @@ class Link {
   // Each connection that begins meanwhile is one more that the tap would hold back.
   static constexpr Duration kLongestCatchingUp = 2s;
 
+  // An answer `closed` counts for so long from its question. A hook that hangs up may not be heard
+  // to, so it waits that out before it opens the link unasked.
+  static constexpr Duration kProofLife = 1s;
+
   // `first_recall` is random, so that no two runs of a warden use the same numbers.
   explicit Link(uint64_t first_recall) : recall_(first_recall) {}
 
@@ -65,6 +69,10 @@ class Link {
   [[nodiscard]] Duty duty() const { return duty_; }
   [[nodiscard]] Instant since() const { return since_; }
   [[nodiscard]] const LinkStatus& status() const { return status_; }
+  // No route crosses the link, by a recent answer, and none has since since().
+  [[nodiscard]] bool may_stand_in(Instant now) const {
+    return duty_ == Duty::kStandingIn && now < answered_for_ + kProofLife;
+  }
   // Why the hook did not obey the last order that is still wanted, or empty.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   // Its tap has been lost for longer than is waited out, and nobody answers for it.
@@ -72,16 +80,21 @@ class Link {
     return duty_ == Duty::kInUse && lost_since_ <= now - kGrace;
   }
   [[nodiscard]] uint64_t closings() const { return closings_; }
+  [[nodiscard]] uint64_t take_backs() const { return take_backs_; }
   // For the tap, or 0. It waits until a witness has every watch that the warden answered.
   [[nodiscard]] uint64_t recall(Instant now) const;
 
  private:
   void move_to(Duty duty, Instant now);
+  void forget_status(std::string why, Instant now);
   [[nodiscard]] std::optional<Order::Verb> choose(const Facts& facts, Instant now) const;
 
   Duty duty_ = Duty::kUnknown;
   Instant since_;
   LinkStatus status_;
+  // When the question behind status_ was sent, and the latest one.
+  Instant answered_for_;
+  Instant asked_at_;
   uint64_t recall_;
   // Since when the tap has been so without a break, or kNever.
   Instant lost_since_ = kNever;
@@ -89,6 +102,9 @@ class Link {
   Duration steady_ = kSteady;
   Instant opened_at_ = Instant::min();
   uint64_t closings_ = 0;
+  uint64_t take_backs_ = 0;
+  // By the last answer that was not `unknown`.
+  bool is_taken_back_ = false;
 
   std::optional<Order::Verb> wanted_;
   std::optional<Order::Verb> under_way_;

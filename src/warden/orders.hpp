@@ -27,7 +27,7 @@ struct Order {
 // The answer to any order is the state that the link is then in.
 struct LinkStatus {
   enum class Routing : uint8_t {
-    kUnknown,  // The hook has no such link.
+    kUnknown,  // The hook has no such link, or cannot tell.
     kOpen,
     kClosed,     // No route crosses it, and none will until the next order or the hook hangs up.
     kTakenBack,  // Open, though the warden's last order closed it.
@@ -36,7 +36,7 @@ struct LinkStatus {
   Routing routing{};
   // It could carry traffic.
   bool is_up = false;
-  // Why an order was refused, for the operator.
+  // Why an order was refused, or a later one would be, for the operator.
   std::string remark;
 
   [[nodiscard]] bool is_closed() const { return routing == Routing::kClosed; }

@@ -1,5 +1,7 @@
 #include "warden/warden.hpp"
 
+#include <fmt/format.h>
+
 #include "wire/backplane/unpack.hpp"
 
 namespace refract::warden {
@@ -99,7 +101,7 @@ bool Warden::handle_shard(Relay& relay, const Message& message, Instant now) {
   }
   // After a pause of ours, the last count of the votes is too old.
   if (const auto ward = wards_.find(asked->tap);
-      ward != wards_.end() && ward->second.is_stood_in() && now < next_tick_ + kReportLife) {
+      ward != wards_.end() && ward->second.is_stood_in(now) && now < next_tick_ + kReportLife) {
     ++counts_.stand_ins;
     asked->closed_for = now - ward->second.link.since();
     shard.send(identity_, sink_,
@@ -115,7 +117,7 @@ void Warden::brief(Correspondent& shard, uint64_t boot, Instant echo, Instant no
     if (const Duty duty = ward.link.duty(); duty != Duty::kUnknown) {
       (duty == Duty::kInUse ? briefing.vouched : briefing.doubted).add(id);
     }
-    if (ward.is_stood_in()) {
+    if (ward.is_stood_in(now)) {
       briefing.stood_in.add(id);
     }
   }
@@ -200,6 +202,7 @@ std::optional<Order> Warden::take_order(Instant now) {
     next = next == wards_.end() ? wards_.begin() : next;
     if (const auto verb = next->second.link.take_order(now)) {
       asking_ = asked_ = next->first;
+      asked_at_ = now;
       return Order{*verb, next->second.listed.name};
     }
   }
@@ -220,6 +223,31 @@ void Warden::lose_hook(Instant now) {
   for (auto& [id, ward] : wards_) {
     ward.link.lose_hook(now);
   }
+}
+
+std::optional<std::string> Warden::trouble(Instant now) const {
+  constexpr auto kLongestWait = 2s;
+  if (asking_ && asked_at_ + kLongestWait <= now) {
+    return fmt::format("the hook has not answered for {} s", (now - asked_at_) / 1s);
+  }
+  for (const auto& [id, ward] : wards_) {
+    const LinkStatus& status = ward.link.status();
+    const std::string& tap = ward.listed.name;
+    if (status.routing == LinkStatus::Routing::kUnknown) {
+      return fmt::format("the hook cannot tell how the link of {} stands: {}", tap, status.remark);
+    }
+    if (!ward.link.refusal().empty()) {
+      return fmt::format("the hook refuses an order for {}: {}", tap, ward.link.refusal());
+    }
+    if (!status.remark.empty()) {
+      return fmt::format("the hook warns of the link of {}: {}", tap, status.remark);
+    }
+  }
+  if (2 * counts_.relays_up <= counts_.relays) {
+    return fmt::format("it hears {} of {} relays, and needs over half", counts_.relays_up,
+                       counts_.relays);
+  }
+  return std::nullopt;
 }
 
 }  // namespace refract::warden

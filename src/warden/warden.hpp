@@ -37,8 +37,8 @@ class Warden {
     // Most relays know that the link is closed, and so no longer vouch for the tap.
     bool is_known_closed = false;
 
-    [[nodiscard]] bool is_stood_in() const {
-      return link.duty() == Link::Duty::kStandingIn && is_known_closed;
+    [[nodiscard]] bool is_stood_in(Instant now) const {
+      return link.may_stand_in(now) && is_known_closed;
     }
   };
 
@@ -57,6 +57,8 @@ class Warden {
   void handle_status(LinkStatus status, Instant now);
   void lose_hook(Instant now);
 
+  // Why it could not have a link closed now.
+  [[nodiscard]] std::optional<std::string> trouble(Instant now) const;
   // By id.
   [[nodiscard]] const std::map<uint16_t, Ward>& wards() const { return wards_; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
@@ -88,6 +90,7 @@ class Warden {
   // The tap whose order is under way, and the last that had one.
   std::optional<uint16_t> asking_;
   uint16_t asked_ = 0;
+  Instant asked_at_;
   Instant next_tick_ = Instant::min();
   Counts counts_;
 };

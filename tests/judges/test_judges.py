@@ -458,14 +458,13 @@ def test_a_link_that_is_taken_back_excuses_only_flows_that_its_tap_missed(closed
     assert flow_violations("owned", {**CLOSED, "leak": [13 * S]}, taken_back=links) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3962")
-def test_a_take_back_during_a_handshake_is_no_unwatched_handoff() -> None:
+def test_a_claim_just_after_a_take_back_is_an_unwatched_handoff() -> None:
     plan, back = Plan(Options(clients=2, routed=True, warden="drains")), int(10.95 * S)
     history = [(since, Conditions(cut=["tap1"], chosen={
         pair_name(plan.clients[0], plan.decoys[0]): [tap, tap]}))
         for since, tap in ((0, "tap0"), (back, "tap1"))]
     assert flow_violations("owned", CLOSED, plan=plan, conditions=history,
-                           taken_back=[TakenBack("tap1", 9 * S, back, 12 * S)]) == []
+                           taken_back=[TakenBack("tap1", 9 * S, back, 12 * S)]) == ["unwatched"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3966")

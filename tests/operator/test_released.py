@@ -1,6 +1,7 @@
 """What each release stored, in released/, opens whole. The keys were made for a lab."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -192,7 +193,10 @@ def test_a_link_that_the_hook_had_closed_stays_closed(stored):
     before = include.read_text()
     subprocess.run([sys.executable, ROOT / "packaging/refract-bird-hook", "hook.toml", "--write"],
                    cwd=stored / "hook", check=True)
-    assert "# link tap1 closed" in before and include.read_text() == before
+    states = [re.findall("# link .*", text) for text in (before, include.read_text())]
+    assert states == [["# link tap0 open", "# link tap1 closed"]] * 2
+    switches = re.findall(r"static refract_(\w+)_open {( disabled)?", include.read_text())
+    assert switches == [("tap0", ""), ("tap1", " disabled")]
 
 
 @pytest.mark.parametrize("stored, mark", [("0.4.0", "c25c728040d45ba4"),

@@ -90,6 +90,16 @@ TEST_F(StandInTest, NorDoesAnAnswerThatComesAfterTheClientsFinished) {
   EXPECT_EQ(rig.stats()[Outcome::kWatchLate], 1);
 }
 
+TEST_F(StandInTest, NorDoesAnAnswerOfAWardenThatHasSinceStoppedStandingIn) {
+  watch_from({1, 2});
+  answer();
+  talk.handshake();
+  brief({.vouched = {{1, 2}}, .doubted = {{kLost}}});
+  talk.from_client(talk.request());
+  EXPECT_TRUE(rig.take<Claim>().empty());
+  EXPECT_EQ(rig.stats()[Outcome::kTapSilent], 1);
+}
+
 TEST_F(StandInTest, ATapThatIsRecalledMeanwhileIsToldWhichIsTheGate) {
   watch_from({1, 2});
   answer();

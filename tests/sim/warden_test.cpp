@@ -223,11 +223,66 @@ TEST(Warden, ADeadFlowDrawsAResetThroughTheLastLinkEvenIfItsTapIsSlow) {
 
 TEST(Warden, MovesTheRoutesOfATapThatIsDrainedAndResumed) {
   Stage stage(Stage::with());
-  stage.strike(kDrainTap, 8s);
+  stage.strike(kDrainTap, 5s);
   EXPECT_TRUE(stage.is_soon(Routing::kClosed));
-  EXPECT_TRUE(stage.has_handoff_within(5s));
-  EXPECT_TRUE(stage.is_soon(Routing::kOpen, 15s));
+  EXPECT_TRUE(stage.has_handoff_within(3s));
+  EXPECT_TRUE(stage.is_soon(Routing::kOpen, 10s));
   EXPECT_THAT(stage.world.report.violations, IsEmpty());
+}
+
+TEST(Warden, StandsInOnlyWhileItsHookAnswers) {
+  Stage stage(Stage::with());
+  stage.lose_tap();
+  EXPECT_EQ(stage.warden().trouble(), std::nullopt);
+  stage.strike(kStallHook, 5s);
+  stage.wait(warden::Link::kProofLife);
+  const uint64_t answered = stage.count("warden: watches answered");
+  EXPECT_FALSE(stage.has_handoff_within(4s));
+  EXPECT_EQ(stage.count("warden: watches answered"), answered);
+  EXPECT_NE(stage.warden().trouble(), std::nullopt);
+  EXPECT_TRUE(stage.has_handoff_within(10s));
+  EXPECT_EQ(stage.warden().trouble(), std::nullopt);
+}
+
+TEST(Warden, CountsEachTakeBackOnceHoweverBriefOrLong) {
+  Stage stage(Stage::with());
+  stage.lose_tap();
+  stage.warden().hook().take_back_at_once();
+  EXPECT_TRUE(stage.is_soon(Routing::kClosed));
+  EXPECT_EQ(stage.warden().link(0).take_backs(), 1);
+  stage.strike(kTakeBack);
+  stage.wait(2s);
+  stage.strike(kKillHook, 100ms);
+  stage.wait(2s);
+  EXPECT_EQ(stage.warden().link(0).take_backs(), 2);
+}
+
+// The decoys' packets that clients get, once all routes cross a link that was taken back.
+uint64_t heard_after_a_take_back(bool tap_is_reached, Plant plant = Plant::kNone) {
+  Scenario scenario = Stage::with(plant);
+  scenario.sockets = true;
+  Stage stage(scenario);
+  stage.lose_tap();
+  stage.wait(4s);
+  stage.strike(kTakeBack);
+  if (tap_is_reached) {
+    stage.heal();
+  }
+  EXPECT_TRUE(stage.within(2s, [&] { return stage.world.network->may_route(0, 0); }));
+  stage.world.network->reroute_all({{0}, {0}});
+  stage.wait(3s);
+  EXPECT_THAT(stage.world.report.violations, IsEmpty());
+  return stage.count("counted apart: untapped-route, decoys' packets");
+}
+
+TEST(Warden, RecallsATapBeforeItsLinkIsTakenBackByHand) {
+  EXPECT_EQ(heard_after_a_take_back(true), 0);
+  EXPECT_GT(heard_after_a_take_back(true, Plant::kImpatientHook), 0);
+}
+
+TEST(Warden, NoDecoyIsHeardOnTheLinkOfACutOffTapThatIsTakenBack) {
+  const uint64_t heard = heard_after_a_take_back(false);
+  KNOWN_BUG(3962, { EXPECT_EQ(heard, 0); });
 }
 
 TEST(Warden, WhenDeadStopsNoHandoffAndTheRelaysVouchForAWitness) {
@@ -287,6 +342,20 @@ void link_is_taken_back(Stage& stage) {
   stage.has_handoff_within(3s);
 }
 
+void hook_stalls_and_takes_the_link_back(Stage& stage) {
+  stage.lose_tap();
+  stage.strike(kStallHook);
+  stage.strike(kTakeBack);
+  stage.wait(4s);
+}
+
+void link_with_another_route_is_mended(Stage& stage) {
+  stage.warden().hook().add_other_route(0);
+  stage.strike(kCutTap);
+  stage.world.taps[0]->unplug(5s);
+  stage.wait(7s);
+}
+
 // No node but the first tap, which has missed flows, could be the second one's witness.
 void gate_is_wiped(Stage& stage) {
   stage.heal();
@@ -339,6 +408,9 @@ const Story kStories[] = {
     {"StaysClosed", Plant::kForgetfulRouter, 3, router_restarts},
     {"InOrder", Plant::kDisorderlyHook, 3, tap_is_lost_again},
     {"EndsAnswers", Plant::kSilentTakeBack, 3, link_is_taken_back},
+    {"FreshProof", Plant::kOutdatedHook, 3, hook_stalls_and_takes_the_link_back},
+    {"WaitsItOut", Plant::kImpatientHook, 3, hook_stalls_and_takes_the_link_back},
+    {"AnyRoute", Plant::kTrustingHook, 3, link_with_another_route_is_mended},
     {"Vouched", Plant::kFalseVouch, 2, gate_is_wiped_beside_a_closed_link},
     {"ReadsRouter", Plant::kForgetfulHook, 2, warden_restarts},
     {"OwnsUp", Plant::kCoyHook, 2, warden_restarts_after_a_taking_back},

@@ -79,7 +79,8 @@ void Hook::exchange(warden::Warden& warden, Instant now) try {
   socket_ = Descriptor();
   received_.clear();
   deadline_ = kNever;
-  connect_at_ = now + kRetry;
+  // A hook that has hung up to take a link back waits for our next order.
+  connect_at_ = failure_.empty() ? now : now + kRetry;
   if (std::exchange(failure_, error.what()) != error.what()) {
     spdlog::warn("the hook: {}", failure_);
   }

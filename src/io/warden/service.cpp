@@ -32,7 +32,7 @@ Descriptor bind_backplane(const config::Node& self) {
 const char* state_of(const Link& link) {
   switch (link.duty()) {
     case Link::Duty::kInUse:
-      return "open";
+      return link.status().routing == Routing::kUnknown ? "unknown" : "open";
     case Link::Duty::kStandingIn:
       return "closed";
     case Link::Duty::kRecalling:
@@ -129,9 +129,11 @@ void WardenService::collect(Metrics& metrics) {
                     {{"tap", tap}, {"state", std::string(state)}});
     }
     metrics.gauge("refract_warden_stands_in", "1 while it answers watches in that tap's place.",
-                  ward.is_stood_in() ? 1 : 0, {{"tap", tap}});
+                  ward.is_stood_in(boot_now()) ? 1 : 0, {{"tap", tap}});
     metrics.counter("refract_warden_closings_total", "Times that a link was closed.",
                     ward.link.closings(), {{"tap", tap}});
+    metrics.counter("refract_warden_take_backs_total", "Times that the carrier took a link back.",
+                    ward.link.take_backs(), {{"tap", tap}});
   }
   const warden::Warden::Counts& counts = warden_.counts();
   metrics.counter("refract_warden_stand_ins_total", "Watches that it has answered.",
@@ -146,21 +148,7 @@ std::optional<std::string> WardenService::trouble() {
   if (!hook_.failure().empty()) {
     return "the hook: " + hook_.failure();
   }
-  for (const auto& [id, ward] : warden_.wards()) {
-    if (ward.link.status().routing == Routing::kUnknown) {
-      return fmt::format("the hook cannot tell how the link of {} stands: {}", ward.listed.name,
-                         ward.link.status().remark);
-    }
-    if (!ward.link.refusal().empty()) {
-      return fmt::format("the hook refuses an order for {}: {}", ward.listed.name,
-                         ward.link.refusal());
-    }
-  }
-  if (const auto& counts = warden_.counts(); 2 * counts.relays_up <= counts.relays) {
-    return fmt::format("it hears {} of {} relays, and needs over half", counts.relays_up,
-                       counts.relays);
-  }
-  return std::nullopt;
+  return warden_.trouble(boot_now());
 }
 
 }  // namespace refract::io

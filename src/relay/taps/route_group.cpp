@@ -110,6 +110,14 @@ bool RouteGroup::has_stand_in(const Tap& tap, Instant now) {
   return now < tap.stood_in_until_ && (tap.standing(now) >= Standing::kLate || tap.late_for_ > 0s);
 }
 
+bool RouteGroup::has_lost_stand_in(const IpAddress& client, Instant now) const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    const Tap& tap = *member.tap;
+    return tap.is_doubted() && counts_on(member, client) && is_silent(&tap, now) &&
+           !has_stand_in(tap, now);
+  });
+}
+
 bool RouteGroup::vouches_for(const Tap& tap, bool is_whole) {
   return tap.warden_ != 0 && (tap.word_ == Membership::Word::kVouched ||
                               (tap.word_ == Membership::Word::kNone && is_whole));

@@ -85,6 +85,9 @@ class RouteGroup {
   [[nodiscard]] bool may_claim(const IpAddress& client, Instant now) const;
   // The tap does not answer in time, and its warden is to be asked in its place.
   [[nodiscard]] static bool has_stand_in(const Tap& tap, Instant now);
+  // A silent tap may have missed the client's flows, and its warden no longer says that its link is
+  // closed. The carrier may be about to take it back.
+  [[nodiscard]] bool has_lost_stand_in(const IpAddress& client, Instant now) const;
   // For Ping::vouched_through. A warden stands in only once most relays doubt the tap, so half of
   // them can vouch for it when the warden is gone. `is_whole` says that no flow of an earlier run
   // of this shard can still be alive.

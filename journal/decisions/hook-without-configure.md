@@ -1,0 +1,36 @@
+# A hook that looks afresh, and never reloads BIRD
+
+Subject: Taps
+
+## Problem
+
+Testers (models) found twelve bugs in the warden and its hook, and in three the decoy was heard. Both acted on what they remembered or assumed: an old `closed`, one look at the kernel, three meanings of "the link works", and a `configure` that was taken to change only the hook's file.
+
+## How to close a link
+
+Each way was read against BIRD 2.0.12's sources. Only the last was built.
+
+| Way | Why not |
+|---|---|
+| `configure`, and disable again whatever was down | The sessions start in between, a route limit's state is lost, and unfinished edits are still loaded |
+| `disable` the link's sessions | The hook no longer sees whether the link works, which a take-back needs. After BIRD's restart, only `configure` could lift the saved closing |
+| Drop the link's packets in the kernel | It covers routes of any origin, but makes a black hole of them, and needs rights over the carrier's firewall |
+| Filters that read a switch | Chosen |
+
+`roa_check` is the only way for a filter to read something that changes. So each link has a ROA table with a static protocol in it, and `disable` and `reload` close the link. The file says `disabled` for a closed link, so the carrier's own `configure` and BIRD's restart keep it closed.
+
+Two things in BIRD's sources shaped it. A disabled protocol's routes go only at a later event, so the hook waits until `eval` shows the switch thrown before it reloads. And a channel that names no table gets the first of its kind, so ours must come after the carrier's. The hook warns if it does not.
+
+## What "works" and "closed" mean
+
+The plan was to ask the kernel for both. That is right for "closed", but wrong for "works": a standby link has no route in the kernel, and a dead link's stale routes stay there. So a link works in a family if a session is established and brings routes.
+
+A closed link brings none, and an established session says too little: with IPv6 empty everywhere, the hook would take a link back for nothing, and expose users. So it asks the neighbour to send its routes again, and watches BIRD's count of those received.
+
+A fresh view is not enough against other routes, since a dead link shows none, and they return with it. So the hook remembers, but only what makes it more careful. A first version forgot that at its own restart, when a link's static route had gone but one session had yet to; the test found it.
+
+`ip route show dev` misses multipath routes, and `ip route show` prints a full table. The hook therefore asks through netlink, and the kernel filters.
+
+## The second
+
+The warden counts an answer from when it asked, so no delay on the way lengthens it. That alone would leave a second in which it answers for an open link. So the hook waits that second out, unless an order on a new connection shows that the warden has let go. The warden connects again at once, so the usual wait is a few milliseconds.
