@@ -154,6 +154,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### The client and the tunnel
 
+- [The relay owns a destination's socket to its end](decisions/a-socket-through-an-outage.md)
 - [Who is to blame for a failed flow](decisions/blame.md)
 - [The client's small rules and constants](decisions/client-rules.md)
 - [Flows that crowd each other out of a slow link](decisions/crowded-flows.md)

@@ -130,11 +130,9 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2180: an open page takes the whole ration of addresses (open)](open/2180-an-open-page-takes-the-ration-of-addresses.md)
 - [Bug 2181: after `down`, a query for the device's name server leaves in the clear (open)](open/2181-a-query-for-the-devices-server-leaves-after-down.md)
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
-- [Bug 2301: an end waited over a minute for its error (open)](open/2301-a-destination-waited-a-minute-for-its-error.md)
 - [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 - [Bug 3420: on a path with queues, a refracted flow's round trip is too steady (open)](open/3420-a-steady-round-trip-on-a-queued-path.md)
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
-- [Bug 3493: four streams broke the rule of 60 s in `egress` (open)](open/3493-streams-wait-on-after-a-dead-uplink.md)
 - [Bug 3620: under overlapping faults, drains lose more ordinary packets (open)](open/3620-a-death-beside-a-drained-link.md)
 - [Bug 3621: a dead flow draws no reset through a slow tap (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
@@ -149,13 +147,13 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3966: in a starved lab, the promise check counts what the fault model allows (open)](open/3966-a-starved-lab-is-blamed-on-the-station.md)
 - [Bug 3967: the promise check's new users all went to the emptier relay (open)](open/3967-newcomers-all-went-to-the-emptier-relay.md)
 - [Bug 3968: a plain flow idled for longer than its recorded visit (open)](open/3968-a-plain-flow-outwaited-its-script.md)
-- [Bug 3969: a destination still got an error for a FIN after an outage of the uplink (open)](open/3969-a-fin-is-still-lost-after-an-outage.md)
 - [Bug 3970: two benchmarks gave worse figures than earlier releases had (open)](open/3970-two-benchmarks-got-worse.md)
 - [Bug 3981: one route group's full link does not make a shard ration (open)](open/3981-one-groups-queue-is-hidden.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
+- [Bug 6100: a firewall that drops at the relay's device ends a stream in 8 s (open)](open/6100-a-drop-at-the-device-ends-a-stream-in-seconds.md)
 
 ## Fixed
 
@@ -853,6 +851,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2182: the lab's censor gave its verdict before it had read the answer](fixed/2182-the-labs-censor-fell-behind.md)
 - [Bug 2200: by `http://`, an early 301 hung curl](fixed/2200-an-early-301-hung-curl.md)
 - [Bug 2201: stalled uploads give way for a stream that is refused anyway](fixed/2201-uploads-give-way-for-a-refused-stream.md)
+- [Bug 2301: an end waited over a minute for its error (fixed)](fixed/2301-a-destination-waited-a-minute-for-its-error.md)
 - [Bug 3000: after an outage of a relay's uplink, a request was done twice](fixed/3000-a-request-is-done-twice-after-a-dead-uplink.md)
 - [Bug 3001: a request for `localhost` hid a relay's dead resolver](fixed/3001-localhost-hid-a-dead-resolver.md)
 - [Bug 3002: by `http://`, a request that was done drew a 520](fixed/3002-a-520-for-a-sloppy-head.md)
@@ -878,6 +877,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
 - [Bug 3491: a queue on a rare longer path can drain into a shorter one](fixed/3491-a-queue-on-a-rare-longer-path.md)
 - [Bug 3492: after a long cut, a relay heard of a reset late or never](fixed/3492-a-returned-relay-is-told-late.md)
+- [Bug 3493: four streams broke the rule of 60 s in `egress` (fixed)](fixed/3493-streams-wait-on-after-a-dead-uplink.md)
 - [Bug 3680: a search for a NAT64 passed for a leak](fixed/3680-a-search-for-a-nat64-passed-for-a-leak.md)
 - [Bug 3681: a plain WebSocket is no real visit (fixed)](fixed/3681-a-plain-socket-is-no-real-visit.md)
 - [Bug 3700: the visitors' lookups passed for a leak](fixed/3700-the-visitors-lookups-passed-for-a-leak.md)
@@ -893,10 +893,14 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3963: a direct site's lost reset took just over a minute (fixed)](fixed/3963-a-lost-reset-took-a-minute.md)
 - [Bug 3964: after an outage of the uplink, a destination got a reset for a FIN (fixed)](fixed/3964-a-fin-became-a-reset-after-an-outage.md)
 - [Bug 3965: a client's repeat just before a renewal ended a long flow (fixed)](fixed/3965-a-repeat-before-a-renewal-ended-a-long-flow.md)
+- [Bug 3969: a destination still got an error for a FIN after an outage of the uplink (fixed)](fixed/3969-a-fin-is-still-lost-after-an-outage.md)
 - [Bug 3980: a visit ended with an alert if its tunnel ended during the claim](fixed/3980-a-tunnel-ends-during-a-claim.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
 - [Bug 5000: a program closed in a dead uplink, and its site never got the FIN (fixed)](fixed/5000-a-fin-is-lost-in-a-dead-uplink.md)
+- [Bug 5001: a relay with no route lost streams after two minutes, not 15 (fixed)](fixed/5001-a-relay-with-no-route-loses-streams-early.md)
+- [Bug 5002: an upload was cut if a site that had half-closed paused for 15 minutes (fixed)](fixed/5002-an-upload-is-cut-behind-a-shut-window.md)
 - [Bug 5003: a clean close became a reset, and netcat lost the end of a file (fixed)](fixed/5003-a-clean-close-becomes-a-reset.md)
+- [Bug 5004: a hung relay's kernel delivered a request after its error (fixed)](fixed/5004-a-hung-relay-delivers-after-the-error.md)
 - [Bug 5100: the hook kept a working link closed while the carrier had no other way (fixed)](fixed/5100-a-working-link-stayed-closed.md)
 - [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
 - [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)

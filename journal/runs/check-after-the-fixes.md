@@ -10,7 +10,7 @@ Seed 419263 ran whole, on the programs of d6bab5ed. [The manual](../../docs/resu
 |---|---|
 | 47 `long_wait` | 44 were the narrow user's, as in bug 314. The other three arrived whole, and were not traced |
 | 5 `silent_cut` | A destination waited behind a slow download, as in bug 314. Four were the narrow user's |
-| 1 `silent_cut` | [Bug 2301](../bugs/open/2301-a-destination-waited-a-minute-for-its-error.md) |
+| 1 `silent_cut` | [Bug 2301](../bugs/fixed/2301-a-destination-waited-a-minute-for-its-error.md) |
 | 2 `died_without_cause` | Their gate had been cut off for 5 s, as in bug 11. Their owner was then paused, so they died a second after the cut |
 | 1 `broken_fallback` | Its gate was wiped just before the claim, as in bug 13 |
 | 1 `old_epoch`, 1 break in headers | [Bug 2300](../bugs/open/2300-a-mark-in-the-headers-at-a-succession.md) |

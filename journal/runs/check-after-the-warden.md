@@ -17,7 +17,7 @@ They ran on b8fecf73, two at a time, on a machine that six other labs and their 
 | `crashes` 731005 | 11,941; 23,572; 65 | 2 `header_break`, and 10 flows that skipped an IP ID after a succession |
 | `ends` 731006 | 5,910; 12,218; 34 | None |
 | `taps` 731007 | 4,940; 20,621; 41 | 6 `long_wait`, all the narrow user's (bug 314) |
-| `egress` 731008 | 7,314; 18,173; 4 | 7 `long_wait`, all the narrow user's. 4 `silent_cut` ([bug 3493](../bugs/open/3493-streams-wait-on-after-a-dead-uplink.md)) |
+| `egress` 731008 | 7,314; 18,173; 4 | 7 `long_wait`, all the narrow user's. 4 `silent_cut` ([bug 3493](../bugs/fixed/3493-streams-wait-on-after-a-dead-uplink.md)) |
 
 No decoy was heard, no byte was wrong, and no stream was lost.
 

@@ -35,6 +35,12 @@ class Connection {
   // Bytes that were written, and that the other side's TCP has not acknowledged. Nothing signals a
   // change.
   [[nodiscard]] virtual size_t undelivered() const = 0;
+  // The FIN has yet to be acknowledged, and still can be. Its owner hears of a change. If this is
+  // never true, the FIN is left to the kernel.
+  [[nodiscard]] virtual bool is_fin_under_way() const { return false; }
+  // A reset is sent only once, so an outage would lose it. While this is false the other side is
+  // being asked for a sign of life, and the connection's owner hears of the answer.
+  virtual bool would_hear_reset() { return true; }
   // Bytes that have arrived, and wait for read().
   [[nodiscard]] virtual size_t backlog() const = 0;
   // Empty unless the other side is on this machine. It takes several system calls.

@@ -42,6 +42,8 @@ struct Receiving {
     // Its other side has taken them all, or has been sent the FIN, or both.
     kTaken,
     kFinSent,
+    kFinUnderWay,
+    // It has taken the FIN too, or never will.
     kDone,
     // An error will follow the bytes that are still to come.
     kFailing,
@@ -50,17 +52,18 @@ struct Receiving {
   };
   // kMayFin: the reader is still sending, or what it sent has been delivered. To any other a FIN
   // would say too much.
-  enum Event : uint8_t { kCleanEnd, kMayFin, kAllTaken, kWarning, kError };
+  enum Event : uint8_t { kCleanEnd, kMayFin, kAllTaken, kFinTaken, kWarning, kError };
 
-  static constexpr std::array<std::array<State, 5>, 7> kNext{{
-      // kCleanEnd, kMayFin, kAllTaken, kWarning, kError
-      {kEnded, kOpen, kOpen, kFailing, kCut},          // kOpen
-      {kEnded, kFinSent, kTaken, kFailing, kCut},      // kEnded
-      {kTaken, kDone, kTaken, kFailing, kCut},         // kTaken
-      {kFinSent, kFinSent, kDone, kFailing, kCut},     // kFinSent
-      {kDone, kDone, kDone, kFailing, kCut},           // kDone
-      {kFailing, kFailing, kFailing, kFailing, kCut},  // kFailing
-      {kCut, kCut, kCut, kCut, kCut},                  // kCut
+  static constexpr std::array<std::array<State, 6>, 8> kNext{{
+      // kCleanEnd, kMayFin, kAllTaken, kFinTaken, kWarning, kError
+      {kEnded, kOpen, kOpen, kOpen, kFailing, kCut},                      // kOpen
+      {kEnded, kFinSent, kTaken, kEnded, kFailing, kCut},                 // kEnded
+      {kTaken, kFinUnderWay, kTaken, kTaken, kFailing, kCut},             // kTaken
+      {kFinSent, kFinSent, kFinUnderWay, kFinSent, kFailing, kCut},       // kFinSent
+      {kFinUnderWay, kFinUnderWay, kFinUnderWay, kDone, kFailing, kCut},  // kFinUnderWay
+      {kDone, kDone, kDone, kDone, kFailing, kCut},                       // kDone
+      {kFailing, kFailing, kFailing, kFailing, kFailing, kCut},           // kFailing
+      {kCut, kCut, kCut, kCut, kCut, kCut},                               // kCut
   }};
 };
 

@@ -18,7 +18,12 @@ constexpr size_t kSurelyUnblocked = 32 << 10;
 constexpr size_t kMostDropped = 32 << 20;
 
 bool has_fin(Receiving::State state) {
-  return state == Receiving::kFinSent || state == Receiving::kDone;
+  return state >= Receiving::kFinSent && state <= Receiving::kDone;
+}
+
+bool has_all_bytes(Receiving::State state) {
+  return state == Receiving::kTaken || state == Receiving::kFinUnderWay ||
+         state == Receiving::kDone;
 }
 
 }  // namespace
@@ -26,12 +31,14 @@ bool has_fin(Receiving::State state) {
 std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection& connection,
                                          bool lost, Instant now) {
   const Parts parts{tunnel, id, connection, lost, now};
-  const auto is_complete = [&] { return sending_ == Sending::kDelivered && has_fin(receiving_); };
-  const bool was_complete = is_complete();
   observe(parts);
   const auto ending = outcome(parts);
-  if ((is_complete() && !was_complete) || (ending == Ending::kReset && has_lost_nothing(parts))) {
+  if ((is_complete(parts) || (ending && has_lost_nothing(parts))) &&
+      !std::exchange(closed_, true)) {
     connection.close();
+  }
+  if (receiving_ == Receiving::kFinUnderWay && sending_ == Sending::kDelivered) {
+    tunnel.announce_close(id);
   }
   if (!ending && connection.broken()) {
     tunnel.announce_departure(id);
@@ -51,7 +58,7 @@ void StreamEnd::report(Receiving::Event event, const Parts& parts) {
   if (has_fin(receiving_) && !std::exchange(sent_fin_, true)) {
     parts.connection.finish();
   }
-  if (receiving_ == Receiving::kTaken || receiving_ == Receiving::kDone) {
+  if (has_all_bytes(receiving_)) {
     parts.tunnel.give_receipt(parts.id);
   }
 }
@@ -81,6 +88,8 @@ void StreamEnd::observe(const Parts& parts) {
     report_if(is_clean, Receiving::kCleanEnd);
     report_if(sending_ == Sending::kOpen || sending_ == Sending::kDelivered, Receiving::kMayFin);
     report_if(is_clean && !awaits_reader(parts), Receiving::kAllTaken);
+    report_if(receiving_ == Receiving::kFinUnderWay && !connection.is_fin_under_way(),
+              Receiving::kFinTaken);
     if (receiving_ == Receiving::kDone && sending_ == Sending::kOpen &&
         tunnel.program_has_gone(id) && connection.backlog() == 0) {
       tunnel.seal(id);
@@ -109,6 +118,14 @@ std::optional<Ending> StreamEnd::outcome(const Parts& parts) {
   return is_over ? std::optional(Ending::kReset) : std::nullopt;
 }
 
+// Its kernel may then deliver the rest after this process has died. But a relay's death is an error
+// for a program that still waits for its receipt, and no byte may follow that.
+bool StreamEnd::is_complete(const Parts& parts) const {
+  return sending_ == Sending::kDelivered && has_fin(receiving_) &&
+         (parts.tunnel.role() == Role::kClient || has_all_bytes(receiving_) ||
+          parts.tunnel.program_has_gone(parts.id));
+}
+
 bool StreamEnd::has_lost_nothing(const Parts& parts) const {
   auto& [tunnel, id, connection, lost, now] = parts;
   return sent_fin_ && connection.undelivered() == 0 && !tunnel.has_written(id) && dropped_ == 0 &&
@@ -134,7 +151,7 @@ void StreamEnd::count_patience(const Parts& parts) {
 bool StreamEnd::is_error_due(const Parts& parts) {
   auto& [tunnel, id, connection, lost, now] = parts;
   if (!awaits_reader(parts)) {
-    return receiving_ == Receiving::kCut;
+    return receiving_ == Receiving::kCut && connection.would_hear_reset();
   }
   const Duration stood = now - progressed_;
   if (sending_ != Sending::kOpen) {

@@ -13,7 +13,7 @@ namespace refract::tunnel {
 // passes on the FINs and errors behind them, by the tables in end_states.hpp.
 //
 // - A clean end waits for its reader without limit. One who has finished sending gets it only once
-//   what it sent has been delivered.
+//   what it sent has been delivered. The connection is kept until its FIN is acknowledged.
 // - An error follows the bytes before it, for as long as their reader takes some every
 //   kLongPatience. It gets only kPatience if it goes on writing, and so may never read.
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
@@ -55,6 +55,7 @@ class StreamEnd {
   void observe(const Parts& parts);
   [[nodiscard]] std::optional<Ending> outcome(const Parts& parts);
 
+  [[nodiscard]] bool is_complete(const Parts& parts) const;
   [[nodiscard]] bool has_lost_nothing(const Parts& parts) const;
   void count_patience(const Parts& parts);
   bool is_error_due(const Parts& parts);
@@ -66,8 +67,9 @@ class StreamEnd {
   Sending::State sending_ = Sending::kOpen;
   Receiving::State receiving_ = Receiving::kOpen;
 
-  // Unlike `receiving_`, this outlasts an error.
+  // What the connection has been told. Unlike the states, these outlast an error.
   bool sent_fin_ = false;
+  bool closed_ = false;
 
   // The rest only times an error that waits for its reader.
   bool is_client_gone_ = false;

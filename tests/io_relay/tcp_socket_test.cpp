@@ -1,13 +1,10 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
-#include <linux/filter.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 
 #include "io/system/clock.hpp"
 #include "io_relay/loopback.hpp"
-#include "known_bug.hpp"
 
 namespace refract::io {
 namespace {
@@ -86,36 +83,6 @@ TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {
     poller.wait(boot_now() + 100ms);
   }
   EXPECT_TRUE(heard);
-}
-
-// The kernel doubles its wait after each lost try, so the next comes as long after the outage as
-// that had lasted. This one has a fifth of the length that makes a stream wait for a minute.
-TEST_F(TcpSocketTest, SendsAgainSoonAfterAnOutage) {
-  constexpr uint32_t kDoublings = 6;
-  establish();
-  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog outage{1, &drop};
-  ASSERT_EQ(setsockopt(theirs.get(), SOL_SOCKET, SO_ATTACH_FILTER, &outage, sizeof outage), 0);
-  ASSERT_EQ(ours->write(as_bytes("ask")), 3);
-  tcp_info info{};
-  for (socklen_t size = sizeof info; info.tcpi_backoff < kDoublings;) {
-    poller.wait(boot_now() + 10ms);
-    ASSERT_EQ(getsockopt(our_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
-  }
-  ASSERT_EQ(setsockopt(theirs.get(), SOL_SOCKET, SO_DETACH_FILTER, &outage, sizeof outage), 0);
-  pollfd arrival{.fd = theirs.get(), .events = POLLIN};
-  KNOWN_BUG(3493, { EXPECT_EQ(poll(&arrival, 1, 2000), 1); });
-}
-
-// Once the socket is closed, Linux by itself repeats a FIN for under two minutes.
-TEST_F(TcpSocketTest, ItsFinOutlastsTheLongestOutageThoughItIsClosed) {
-  establish();
-  ours->finish();
-  ours->close();
-  int patience = 0;
-  socklen_t size = sizeof patience;
-  ASSERT_EQ(getsockopt(our_descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience, &size), 0);
-  EXPECT_GE(patience * 1ms, 15min);
 }
 
 TEST_F(TcpSocketTest, ReadsOnAfterItsOwnFin) {

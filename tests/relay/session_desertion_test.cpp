@@ -20,6 +20,51 @@ TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   EXPECT_EQ(context.stats.tunnels + context.stats.streams + context.stats.buffered, 0);
 }
 
+TEST_F(SessionTest, BytesInTheKernelAreLeasedUntilTheirClientCountsAsGone) {
+  FakeEgress::Peer& peer = connect();
+  peer.undelivered = 7;
+  client->write(id, as_bytes("request"));
+  for (int round = 0; round < 2; ++round) {
+    go_on(5s);
+    EXPECT_LT(egress.leases().time_to_kill(now), now + kHorizon - 20s);
+    EXPECT_GT(egress.leases().time_to_kill(now), now + kLongestDesertion);
+  }
+  const Instant silent_since = now;
+  wait(5min);
+  EXPECT_LT(egress.leases().time_to_kill(now), silent_since + kHorizon - 20s);
+  EXPECT_GT(egress.leases().time_to_kill(now + 1h), now + 1h + 5s) << "a shard that runs late";
+  peer.undelivered = 0;
+  wait(2s);
+  EXPECT_EQ(egress.leases().time_to_kill(now), kNever);
+}
+
+TEST_F(SessionTest, AFinishedUploadNeedsNoLease) {
+  connect().undelivered = 7;
+  client->write(id, as_bytes("request"));
+  exchange();
+  EXPECT_NE(egress.leases().time_to_kill(now), kNever);
+  client->finish(id);
+  exchange();
+  EXPECT_EQ(egress.leases().time_to_kill(now), kNever);
+}
+
+TEST_F(SessionTest, ARelayThatDiesLeavesItsKernelNoBytesOfAProgramThatAwaitsItsReceipt) {
+  FakeEgress::Peer& peer = connect();
+  peer.sent_fin = true;
+  peer.undelivered = 7;
+  peer.become(Socket::State::kOpen, now);
+  client->write(id, as_bytes("request"));
+  client->finish(id);
+  exchange();
+  client->give_receipt(id);
+  exchange();
+  EXPECT_TRUE(peer.got_fin);
+  EXPECT_FALSE(peer.closed_cleanly);
+  client->announce_departure(id);
+  exchange();
+  EXPECT_TRUE(peer.closed_cleanly);
+}
+
 TEST_F(SessionTest, ADestinationThatIsBlockedInWritingIsResetAsSoon) {
   FakeEgress::Peer& peer = connect();
   peer.undelivered = 1000;

@@ -12,6 +12,6 @@ To hold the stream open until the FIN is acknowledged would have delayed every p
 
 **Cost.** One system call for each stream. A closed socket whose destination has gone stays in the kernel for 15 minutes.
 
-A like case came again with this fix: [bug 3969](../open/3969-a-fin-is-still-lost-after-an-outage.md).
+A like case came again with this fix: [bug 3969](3969-a-fin-is-still-lost-after-an-outage.md). And it made [bug 5002](5002-an-upload-is-cut-behind-a-shut-window.md), so it was replaced.
 
-**Test.** `TcpSocketTest.ItsFinOutlastsTheLongestOutageThoughItIsClosed`. It reads the option, since the outage itself takes two minutes to play.
+**Test.** It only read the option back. `EachOutage.TheLastFinArrivesAndItsProgramDoesNotWaitForThat` now plays the outage.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <linux/capability.h>
 
+#include <fstream>
+
 #include "io/relay/way_out.hpp"
 #include "io/station/host_check.hpp"
 #include "wire/backplane/messages.hpp"
@@ -16,6 +18,18 @@ void check_way_out(const config::Relay& relay, HostCheck& host) {
   }
   if (const auto cause = unnamed_nat(relay)) {
     host.lacks(*cause);
+  }
+}
+
+// No socket option overrides it for bytes that cannot leave the host.
+void check_retries(HostCheck& host) {
+  constexpr int kLinuxDefault = 15;
+  int retries = kLinuxDefault;
+  std::ifstream("/proc/sys/net/ipv4/tcp_retries2") >> retries;
+  if (retries < kLinuxDefault) {
+    host.caution(fmt::format(
+        "net.ipv4.tcp_retries2 is {}, and streams need {} to outlast an outage of 15 minutes",
+        retries, kLinuxDefault));
   }
 }
 
@@ -43,6 +57,7 @@ void check_host(const config::Fleet& fleet, const config::Relay& relay) {
     check_route(relay, tap, host);
   }
   check_way_out(relay, host);
+  check_retries(host);
   host.finish(relay.name);
 }
 

@@ -6,11 +6,11 @@
 #include <sys/socket.h>
 
 #include "io/relay/descriptor_limit.hpp"
+#include "io/relay/tcp_timers.hpp"
 #include "io/relay/way_out.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/os.hpp"
 #include "io/system/tcp_stream.hpp"
-#include "wire/absence.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -21,9 +21,7 @@ static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
 
 // Each that has no port left takes about 0.1 ms to try.
 constexpr size_t kMostSourcesTried = 3;
-// They go 10 s apart. Silence may be our own uplink's, so a stream outlasts as long an outage as
-// any.
-constexpr int kSecondsBeforeProbes = 10, kProbes = kLongestOutage / 10s;
+constexpr std::chrono::seconds kQuietInDoubt{10};
 // Enough for 70 Mbit/s from a destination that is 15 ms away.
 constexpr int kNarrowWindow = 128 << 10;
 
@@ -53,16 +51,16 @@ std::optional<IpAddress> default_source(const Endpoint& to) {
 class TcpSocket final : public relay::Socket, public TcpStream, private Poller::Watcher {
  public:
   TcpSocket(Poller& poller, Descriptor socket, const Endpoint& to,
-            const std::optional<IpAddress>& router, Listener& listener)
+            const std::optional<IpAddress>& router, Duration patience, Listener& listener)
       : TcpStream(socket.get()),
         poller_(poller),
         listener_(listener),
         socket_(std::move(socket)),
         to_(to),
-        router_(router) {
+        router_(router),
+        timers_(fd(), kQuietBeforeProbes, patience) {
     // Only now that the SYN has left, whose window scale must allow for widening.
     set_option(SOL_SOCKET, SO_RCVBUF, kNarrowWindow);
-    set_option(IPPROTO_TCP, TCP_KEEPCNT, kProbes);
   }
   ~TcpSocket() override { poller_.forget(fd()); }
 
@@ -76,7 +74,7 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
       return;
     }
     rate_ = rate;
-    if (rate * read_info().tcpi_rtt / 1'000'000 >= kNarrowWindow / 2) {
+    if (rate * read_tcp_info(fd()).tcpi_rtt / 1'000'000 >= kNarrowWindow / 2) {
       rate_ = SIZE_MAX;
       // The kernel's tuning takes over once it sees more arrive in a round trip than before.
       set_option(SOL_SOCKET, SO_RCVBUF, 4 * kNarrowWindow);
@@ -84,17 +82,30 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
       set_option(SOL_SOCKET, SO_BUF_LOCK, 0);
     }
   }
-  // The FIN may still be under way, and Linux gives up on a closed socket's within two minutes.
-  void close() override {
-    set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kLongestOutage / 1ms);
-    TcpStream::close();
+  void tend(Instant now) override {
+    timers_.review(now);
+    if (owes_fin_) {
+      finish();
+    }
   }
+  [[nodiscard]] Instant next_tending() const override {
+    return broken() ? kNever : timers_.next_review();
+  }
+  size_t write(ByteView data) override { return timers_.may_send() ? TcpStream::write(data) : 0; }
+  void finish() override {
+    owes_fin_ = !timers_.may_send();
+    if (!owes_fin_) {
+      TcpStream::finish();
+    }
+  }
+  [[nodiscard]] bool is_fin_under_way() const override {
+    return !broken() && (owes_fin_ || os::unacknowledged(fd(), 1) > 0);
+  }
+  bool would_hear_reset() override { return timers_.is_answering(); }
   // A segment with data may be a repeat, from a destination that no longer hears us.
   std::optional<Instant> ask_for_life(Instant now) override {
-    if (segments_ == 0) {
-      set_option(IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBeforeProbes);
-    }
-    const tcp_info info = read_info();
+    timers_.set_quiet(kQuietInDoubt);
+    const tcp_info info = read_tcp_info(fd());
     const bool any_came = std::exchange(segments_, info.tcpi_segs_in) != info.tcpi_segs_in;
     const bool data_came =
         std::exchange(data_segments_, info.tcpi_data_segs_in) != info.tcpi_data_segs_in;
@@ -105,13 +116,6 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
  private:
   void set_option(int level, int name, int value) {
     setsockopt(fd(), level, name, &value, sizeof value);
-  }
-
-  [[nodiscard]] tcp_info read_info() const {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return info;
   }
 
   [[nodiscard]] bool has_looped() const {
@@ -137,7 +141,9 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   Descriptor socket_;
   Endpoint to_;
   std::optional<IpAddress> router_;
+  TcpTimers timers_;
   State state_ = State::kConnecting;
+  bool owes_fin_ = false;
   // The highest that widen_for() has weighed. SIZE_MAX once the window is wide.
   size_t rate_ = 0;
   // Received, as of the last ask_for_life().
@@ -173,7 +179,8 @@ std::pair<Descriptor, int> start_connecting(const Endpoint& from, const Endpoint
 // Another address serves only if the chosen one has no port left for the destination.
 TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
                        tunnel::ExitKey key, SourcePorts& ports, crypto::Random& random,
-                       relay::Socket::Listener& listener, const std::optional<IpAddress>& router) {
+                       relay::Socket::Listener& listener, const std::optional<IpAddress>& router,
+                       Duration patience) {
   const IpAddress any = to.address.is_v4() ? IpAddress::from_bytes(ByteArray<4>{}) : IpAddress{};
   sources = sources.empty() ? std::span(&any, 1) : sources;
   const size_t first = exit_index(sources, relay::way_to(to.address), key);
@@ -200,7 +207,8 @@ TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAdd
         })) {
       ++full;
     } else if (error == 0) {
-      auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), to, router, listener);
+      auto socket =
+          std::make_unique<TcpSocket>(poller, std::move(fd), to, router, patience, listener);
       return {socket->watch() ? std::move(socket) : nullptr};
     } else if (error != EADDRNOTAVAIL) {
       // Only an address that the host has lost leaves hope for the next.

@@ -3,8 +3,13 @@
 #include "io/relay/poller.hpp"
 #include "io/relay/source_ports.hpp"
 #include "relay/egress/egress.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::io {
+
+// Silence may be our own uplink's, so a stream outlasts as long an outage as any. Afterwards the
+// kernel's next try may be two minutes away.
+inline constexpr Duration kLongestSilenceOfADestination = kLongestOutage + 2min + 10s;
 
 struct TcpAttempt {
   // Null if the attempt could not start.
@@ -18,6 +23,7 @@ struct TcpAttempt {
 TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
                        tunnel::ExitKey key, SourcePorts& ports, crypto::Random& random,
                        relay::Socket::Listener& listener,
-                       const std::optional<IpAddress>& router = {});
+                       const std::optional<IpAddress>& router = {},
+                       Duration patience = kLongestSilenceOfADestination);
 
 }  // namespace refract::io

@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "relay/egress/leases.hpp"
 #include "relay/egress/recent_failures.hpp"
 #include "relay/egress/spare_sockets.hpp"
 #include "tunnel/connection.hpp"
@@ -32,6 +33,10 @@ class Socket : public virtual tunnel::Connection {
   };
 
   [[nodiscard]] virtual State state() const = 0;
+  // Call it before each use, and at next_tending(). Only so does it outlast kLongestOutage. A write
+  // that fell short may then go on.
+  virtual void tend(Instant /*now*/) {}
+  [[nodiscard]] virtual Instant next_tending() const { return kNever; }
   // Its receive window is narrow until a reader of so many bytes a second needs a wider one. A
   // server's send buffer grows with the window, and the server gives up a reader that has not taken
   // a third of that buffer in a minute.
@@ -106,10 +111,12 @@ class Egress {
 
   SpareSockets& spare_sockets() { return spare_sockets_; }
   RecentFailures& failures() { return failures_; }
+  Leases& leases() { return leases_; }
 
  private:
   SpareSockets spare_sockets_;
   RecentFailures failures_;
+  Leases leases_;
 };
 
 }  // namespace refract::relay

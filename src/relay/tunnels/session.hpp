@@ -30,6 +30,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   // The client has said that it has left, or has been out of touch for longer than it keeps a
   // stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
+  [[nodiscard]] Instant desertion() const;
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
   // It may hold so many bytes more, whatever its seat.
   [[nodiscard]] bool may_overdraw(size_t bytes) const;
@@ -64,7 +65,6 @@ class Session final : public std::enable_shared_from_this<Session>,
 
  private:
   [[nodiscard]] Instant silent_for(Duration span) const;
-  [[nodiscard]] Instant desertion() const;
   [[nodiscard]] bool is_absent(Instant now) const;
   [[nodiscard]] Instant expiry() const;
   [[nodiscard]] bool is_over(Instant now) const;

@@ -43,7 +43,8 @@ Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
       session_(session),
       tunnel_(*session.tunnel()),
       id_(id),
-      claim_(context.egress.spare_sockets(), session.id()) {}
+      claim_(context.egress.spare_sockets(), session.id()),
+      lease_(context.egress.leases()) {}
 
 // Bytes show that the way out works when they arrive, which may be long before they are read.
 void Stream::handle_socket(Instant now) {
@@ -67,10 +68,11 @@ size_t Stream::move(size_t most, Instant now) {
   if (!socket_) {
     return 0;
   }
-  if (may_fail_at_client(now)) {
+  if (session_.deserted(now) && may_fail_at_client()) {
     close(Ending::kReset);
     return 0;
   }
+  socket_->tend(now);
   most = std::min(most, kLongestTurn);
   const size_t uploaded = upload(most);
   const size_t downloaded = download(most, now);
@@ -84,7 +86,10 @@ size_t Stream::move(size_t most, Instant now) {
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
     close(*ending);
   }
-  wake_at(std::min(end_.next_look(), next_trickle_));
+  wake_at(std::min({end_.next_look(), next_trickle_, socket_->next_tending()}));
+  if (uploaded > 0 || lease_.is_held()) {
+    renew_lease(now);
+  }
   // The stream waits for the way out, as TCP does. What it hears only helps to judge new ones.
   if (const auto heard = way_out_->take_doubt() ? socket_->ask_for_life(now) : std::nullopt) {
     way_out_->note_life(family_, *heard);
@@ -94,9 +99,19 @@ size_t Stream::move(size_t most, Instant now) {
 
 // A client that is out of touch is about to reset its programs, and no byte may follow an error.
 // A program that has finished sending or has gone may get none, so its upload goes on.
-bool Stream::may_fail_at_client(Instant now) const {
-  return session_.deserted(now) && !tunnel_.peer_has_left() && !tunnel_.received_whole(id_) &&
+bool Stream::may_fail_at_client() const {
+  return !tunnel_.peer_has_left() && !tunnel_.received_whole(id_) &&
          !tunnel_.program_has_gone(id_) && !tunnel_.failing(id_);
+}
+
+// In whole seconds, so that it seldom changes.
+void Stream::renew_lease(Instant now) {
+  if (!closed_ && may_fail_at_client() && socket_->undelivered() > 0) {
+    lease_.set(std::chrono::floor<std::chrono::seconds>(session_.desertion()));
+    wake_by(now + 1s);
+  } else {
+    lease_.set(kNever);
+  }
 }
 
 bool Stream::take_departure() {

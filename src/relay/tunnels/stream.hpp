@@ -39,7 +39,8 @@ class Stream final : private Socket::Listener, private Timed {
   void confirm(Instant now);
   void open_association(Instant now);
   void tend_association(Instant now);
-  [[nodiscard]] bool may_fail_at_client(Instant now) const;
+  [[nodiscard]] bool may_fail_at_client() const;
+  void renew_lease(Instant now);
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
   // Reads beyond what a small seat may hold, so that the destination does not lose patience.
@@ -51,6 +52,8 @@ class Stream final : private Socket::Listener, private Timed {
   tunnel::Tunnel& tunnel_;
   tunnel::StreamId id_;
   SpareSockets::Claim claim_;
+  // Held while its kernel has bytes that must not arrive after the client has given it up.
+  Leases::Lease lease_;
   // From when it is confirmed.
   std::optional<Uplink::Dependant> way_out_;
   // First neither, then the one, then the other.
