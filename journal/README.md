@@ -78,6 +78,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Listing thousands of decoys](decisions/catalogue.md)
 - [Finding decoys with a census](decisions/census.md)
 - [A bed of sites whose connections last](decisions/lasting-bed.md)
+- [When a node may leave service](decisions/leaving-service.md)
 - [Which of the operator's warnings became defaults](decisions/operator-warnings.md)
 - [Telling the price](decisions/prices.md)
 - [A station keeps the profile version that its users read](decisions/profile-version.md)

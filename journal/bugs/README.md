@@ -909,6 +909,17 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5203: the device gave UDP answers the wrong source](fixed/5203-udp-answers-had-the-wrong-source.md)
 - [Bug 5204: a program could crash if it exited while its client ran](fixed/5204-an-exit-with-a-running-client-crashed.md)
 - [Bug 5207: a `chdir` moved the state, and renewed the cap](fixed/5207-a-chdir-moved-the-state.md)
+- [Bug 5300: draining a group's only tap, as told, let decoys be heard](fixed/5300-draining-the-only-tap.md)
+- [Bug 5301: `drain` passed a tap that carried only the way back](fixed/5301-drain-passed-the-way-back.md)
+- [Bug 5302: `roll --routes` put routes back on a tap that the operator had drained](fixed/5302-routes-onto-a-drained-tap.md)
+- [Bug 5303: a corrected `roll` routed traffic onto a detached tap](fixed/5303-routes-onto-a-detached-tap.md)
+- [Bug 5304: a leftover `.roll` made the next upgrade do nothing](fixed/5304-leftover-note-of-a-roll.md)
+- [Bug 5305: `roll` spread a bad upgrade to every relay](fixed/5305-bad-upgrade-spread.md)
+- [Bug 5306: two rolls at once cut streams](fixed/5306-two-rolls-at-once.md)
+- [Bug 5310: an interrupted `drain` left a busy tap draining](fixed/5310-interrupted-drain.md)
+- [Bug 5311: `roll` undid a `drain` that was given meanwhile](fixed/5311-roll-undid-a-drain.md)
+- [Bug 5312: after naming a skipped node, `roll` started over](fixed/5312-roll-started-over.md)
+- [Bug 5317: `roll` could not restart the nodes after `key replace-backplane`](fixed/5317-roll-after-a-theft.md)
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)

@@ -16,7 +16,7 @@ void add_station(CLI::App& app);
 void add_keys(CLI::App& app);
 void add_recover(CLI::App& app);
 void add_nodes(CLI::App& app);
-void add_roll(CLI::App& app);
+void add_draining(CLI::App& app);
 void add_decoys(CLI::App& app);
 void add_decoy_candidates(CLI::App& app);
 void add_decoy_check(CLI::App& app);

@@ -28,7 +28,7 @@ int main(int argc, char** argv) {
   ctl::add_keys(app);
   ctl::add_recover(app);
   ctl::add_nodes(app);
-  ctl::add_roll(app);
+  ctl::add_draining(app);
   ctl::add_decoys(app);
   ctl::add_decoy_candidates(app);
   ctl::add_decoy_check(app);

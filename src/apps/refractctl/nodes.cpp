@@ -2,18 +2,14 @@
 
 #include <absl/strings/str_replace.h>
 
-#include <thread>
-
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
-#include "apps/refractctl/draining.hpp"
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "apps/refractctl/wardens.hpp"
 #include "config/section.hpp"
-#include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -198,100 +194,13 @@ CLI::App* add_kind(CLI::App& app, const std::string& kind) {
     const std::string leaving = config::tidy(name->as<std::string>());
     if (force != nullptr && force->count() == 0 &&
         std::ranges::count(files.fleet().wardens, leaving, &config::Node::name) > 0) {
-      require_no_link_held(ask_between_changes(files, leaving));
+      if (const auto cause = ask_between_changes(files, leaving).why_needed()) {
+        throw Error("{}", *cause);
+      }
     }
     remove_node(files, kind, leaving);
   });
   return add;
-}
-
-void drain(const io::FleetFiles& files, const std::string& name, std::chrono::seconds wait) {
-  const config::Fleet fleet = files.fleet();
-  const bool delivered = set_draining(files, name, true);
-  if (const auto tap = std::ranges::find(fleet.taps, config::tidy(name), &config::Node::name);
-      tap != fleet.taps.end()) {
-    move_users_off(files, fleet, *tap);
-  }
-  const Instant deadline = io::now() + wait;
-  while (true) {
-    const NodeStatus status = ask_between_changes(files, name);
-    if (status.state != "draining" && !status.drains_anyway) {
-      throw Error("{} is {}: {}", name, status.state, status.detail);
-    }
-    require_no_link_held(status);
-    const uint64_t flows = status.flows_to_lose();
-    if (flows + status.streams == 0) {
-      fmt::print("{} is idle, and can be stopped.\n", name);
-      require_delivered(delivered);
-      return;
-    }
-    if (io::now() > deadline) {
-      throw Error("{} is draining, and still has {} flows and {} streams", name, flows,
-                  status.streams);
-    }
-    std::this_thread::sleep_for(250ms);
-  }
-}
-
-// A relay is ready once it hears any tap, but serves a route group only if it hears all of that.
-std::optional<std::string> why_unready(const NodeStatus& spare, const NodeStatus& old) {
-  if (spare.state != "ready") {
-    return fmt::format("it is {}: {}", spare.state, spare.detail);
-  }
-  if (spare.taps_up < old.taps_up) {
-    return fmt::format("it hears {} tap(s), and {} hears {}", spare.taps_up, old.name, old.taps_up);
-  }
-  return std::nullopt;
-}
-
-// A relay that does not know the order answers with its status.
-bool has_uplink(const io::FleetFiles& files, const std::string& name) {
-  return ask(files, files.fleet().node(name), {{"try", "uplink"}}).value("works", true);
-}
-
-// The old one is drained only once the new one serves, so a swap that fails leaves it serving.
-void swap_relays(const io::FleetFiles& files, const std::string& from, const std::string& to) {
-  constexpr Duration kLongestStart = 10s;
-  const NodeStatus old = ask_between_changes(files, from);
-  NodeStatus before = ask_between_changes(files, to);
-  if (old.role != "relay" || before.role != "relay" || old.name == before.name) {
-    throw Error("a swap needs two different relays");
-  }
-  const config::Fleet fleet = files.fleet();
-  if (const config::Relay& spare = fleet.relay(to); spare.address == fleet.relay(from).address &&
-                                                    spare.egress_addresses.empty() &&
-                                                    !fleet.relay(from).egress_addresses.empty()) {
-    throw Error("{} would dial from its host's own address; give it egress_addresses, as {} has",
-                to, from);
-  }
-  // It may only just have been restarted.
-  for (const Instant end = io::now() + kLongestStart; before.state == "down" && io::now() < end;) {
-    std::this_thread::sleep_for(250ms);
-    before = ask_between_changes(files, to);
-  }
-  // As after a swap that was killed.
-  if (before.state == "outdated") {
-    std::ignore = try_change(files, [](Change&) {});
-    before = ask_between_changes(files, to);
-  }
-  if (before.state != "draining" && before.state != "ready") {
-    throw Error("{} cannot take over, since it is {}: {}", to, before.state, before.detail);
-  }
-  if (!has_uplink(files, to)) {
-    throw Error("{} cannot take over, since it reaches no decoy, or its resolver is dead", to);
-  }
-  // A node that misses this change is reported with the next.
-  set_draining(files, to, false);
-  const Instant deadline = io::now() + kLongestStart;
-  while (const auto cause = why_unready(ask_between_changes(files, to), old)) {
-    if (io::now() > deadline) {
-      set_draining(files, to, before.state == "draining");
-      throw Error("{} did not take over, since {}", to, *cause);
-    }
-    std::this_thread::sleep_for(250ms);
-  }
-  require_delivered(set_draining(files, from, true));
-  fmt::print("{} serves. {} is draining, and keeps its streams until they end.\n", to, from);
 }
 
 // By node's name.
@@ -356,13 +265,6 @@ void add_nodes(CLI::App& app) {
       ->take_all();
   relay->add_flag("--draining")->description("Give it no work until a swap or a resume");
 
-  CLI::App* swap = relay->get_parent()->add_subcommand(
-      "swap", "Move new streams to a spare relay at once, and let the old ones end");
-  const CLI::Option* from = swap->add_option("OLD")->required();
-  const CLI::Option* to = swap->add_option("NEW")->required();
-  swap->callback(
-      [=] { swap_relays(fleet_files(*swap), from->as<std::string>(), to->as<std::string>()); });
-
   CLI::App* exported = app.add_subcommand("export", "Write the folder that one node runs from");
   const CLI::Option* node = exported->add_option("NAME")->required();
   const CLI::Option* folder = exported->add_option("FOLDER")->required();
@@ -383,22 +285,6 @@ void add_nodes(CLI::App& app) {
     }
     save_and_export(files, folders);
     fmt::print("Exported {} node(s).\n", folders.size());
-  });
-
-  CLI::App* drained =
-      app.add_subcommand("drain", "Give a node no new work, and wait until it is idle");
-  const CLI::Option* draining = drained->add_option("NAME")->required();
-  const CLI::Option* wait =
-      drained->add_option("--wait", "Seconds")->check(CLI::Range(0, 86'400))->default_val(1200);
-  drained->callback([=] {
-    drain(fleet_files(*drained), draining->as<std::string>(),
-          std::chrono::seconds(wait->as<int>()));
-  });
-
-  CLI::App* resume = app.add_subcommand("resume", "End a node's drain");
-  const CLI::Option* resumed = resume->add_option("NAME")->required();
-  resume->callback([=] {
-    require_delivered(set_draining(fleet_files(*resume), resumed->as<std::string>(), false));
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/draining.hpp"
 #include "apps/refractctl/handoffs.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -65,6 +66,8 @@ void set_value(const io::FleetFiles& files, const std::string& target, const std
                const std::string& value) {
   if (config::tidy(target) == "station" && config::tidy(key) == "handoffs" && value == "true") {
     start_handoffs(files);
+  } else if (config::tidy(key) == "draining" && (value == "true" || value == "false")) {
+    require_delivered(set_draining(files, {target}, value == "true"));
   } else {
     change_setting(files, target, {key, value});
   }

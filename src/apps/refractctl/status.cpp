@@ -26,18 +26,18 @@ void print_table(const std::vector<NodeStatus>& nodes) {
   row("NODE", "ROLE", "STATE", "VERSION", "FLOWS", "TAGS", "TUNNELS", "LOAD", "HANDOFFS", "PLAIN",
       "");
   for (const NodeStatus& node : nodes) {
+    const std::string_view role = name_of(node.role), state = name_of(node.state);
     const std::string version = absl::CHexEscape(node.version);
     const std::string detail = absl::Utf8SafeCHexEscape(node.detail);
-    if (node.state == "down") {
-      row(node.name, node.role, node.state, "-", "-", "-", "-", "-", "-", "-", detail);
-    } else if (node.role == "warden") {
-      row(node.name, node.role, node.state, version, "-", "-", "-", "-", "-", "-", detail);
-    } else if (node.role == "tap") {
-      row(node.name, node.role, node.state, version, node.flows, node.tags, "-", "-", "-", "-",
-          detail);
+    if (node.is_down()) {
+      row(node.name, role, state, "-", "-", "-", "-", "-", "-", "-", detail);
+    } else if (node.role == config::Role::kWarden) {
+      row(node.name, role, state, version, "-", "-", "-", "-", "-", "-", detail);
+    } else if (node.role == config::Role::kTap) {
+      row(node.name, role, state, version, node.flows, node.tags, "-", "-", "-", "-", detail);
     } else {
       auto handoffs = node.handoffs;
-      row(node.name, node.role, node.state, version, node.flows, "-", node.tunnels,
+      row(node.name, role, state, version, node.flows, "-", node.tunnels,
           fmt::format("{:.0f}%", 100 * node.load), handoffs["won"],
           handoffs["refused"] + handoffs["lost"], detail);
     }
@@ -83,7 +83,7 @@ void print_decoys(const io::Json& rows) {
 void ask_about_nats(const config::Fleet& fleet, const std::vector<NodeStatus>& nodes) {
   // In the middle of an upgrade, the older nodes would refuse a fleet file with the answers.
   if (std::ranges::any_of(nodes, [](const NodeStatus& node) {
-        return node.state != "down" && node.version != REFRACT_VERSION;
+        return !node.is_down() && node.version != REFRACT_VERSION;
       })) {
     return;
   }

@@ -53,7 +53,7 @@ class History {
       use.age(seconds);
     }
     for (const NodeStatus& node : nodes) {
-      if (node.state == "down") {
+      if (node.is_down()) {
         continue;
       }
       NodeStatus& before = before_.try_emplace(node.name, node).first->second;
@@ -88,7 +88,7 @@ class History {
       point["tunnels"] += static_cast<double>(node.tunnels);
       point["mean_load"] += node.load;
       point["peak_load"] = std::max(point["peak_load"], node.load);
-      relays += node.role == "relay" ? 1 : 0;
+      relays += node.is_relay() ? 1 : 0;
       answered[node.name] = node;
     }
     point["mean_load"] /= std::max(relays, 1.0);

@@ -18,7 +18,7 @@ std::string label(const std::string& sample, const std::string& name) {
 
 // Adds up the samples of a Prometheus page, whatever their labels.
 void read_metrics(const std::string& page, NodeStatus& status) {
-  const std::string prefix = "refract_" + status.role + "_";
+  const std::string prefix = fmt::format("refract_{}_", name_of(status.role));
   const std::map<std::string, uint64_t*, std::less<>> totals{
       {"flows", &status.flows},
       {"packets_total", &status.packets},
@@ -48,9 +48,13 @@ void read_metrics(const std::string& page, NodeStatus& status) {
     } else if (name == "key_tags_total") {
       status.keys[label(line, "key")] = static_cast<uint64_t>(value);
     } else if (name == "link" && value > 0) {
-      status.links[label(line, "tap")] = label(line, "state");
+      status.links[label(line, "tap")] = io::Json(label(line, "state")).get<LinkState>();
     } else if (name == "stands_in" && value > 0) {
       status.stood_in.insert(label(line, "tap"));
+    } else if (name == "tagged_packets_total" && label(line, "action") == "diverted") {
+      status.diverted = static_cast<uint64_t>(value);
+    } else if (name == "claims_total" && label(line, "outcome") == "won") {
+      status.claims = static_cast<uint64_t>(value);
     } else if (name == "gated_flows") {
       status.gated = static_cast<uint64_t>(value);
     } else if (name == "load") {
@@ -69,7 +73,7 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
   for (NodeStatus& tap : nodes) {
     const auto misses = [&](const NodeStatus& each) { return each.silent_taps.contains(tap.name); };
     const auto hears = [&](const NodeStatus& each) {
-      return each.role == "relay" && each.state != "down" && !misses(each);
+      return each.is_relay() && !each.is_down() && !misses(each);
     };
     const auto stands_in = [&](const NodeStatus& each) { return each.stood_in.contains(tap.name); };
     const auto deaf = std::ranges::find_if(nodes, misses);
@@ -79,7 +83,7 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
     tap.detail +=
         fmt::format("{}{} does not hear it in time, ", tap.detail.empty() ? "" : "; ", deaf->name);
     if (const auto other = std::ranges::find_if(nodes, hears);
-        other != nodes.end() && tap.state != "down") {
+        other != nodes.end() && !tap.is_down()) {
       tap.detail += fmt::format("but {} does; check {} and its backplane", other->name, deaf->name);
     } else if (const auto warden = std::ranges::find_if(nodes, stands_in); warden != nodes.end()) {
       tap.detail += fmt::format("so {} answers in its place", warden->name);
@@ -93,10 +97,11 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
 }
 
 void note_links(std::vector<NodeStatus>& nodes) {
-  const std::map<std::string, std::string> meanings{
-      {"closed", "its link is held closed"},
-      {"returning", "its link opens once it has caught up"},
-      {"taken_back", "the carrier has taken its link back, and decoys may be heard there"}};
+  const std::map<LinkState, std::string> meanings{
+      {LinkState::kClosed, "its link is held closed"},
+      {LinkState::kReturning, "its link opens once it has caught up"},
+      {LinkState::kTakenBack,
+       "the carrier has taken its link back, and decoys may be heard there"}};
   for (const NodeStatus& warden : nodes) {
     for (const auto& [name, state] : warden.links) {
       if (const auto tap = std::ranges::find(nodes, name, &NodeStatus::name);
@@ -140,6 +145,64 @@ std::optional<std::string> lag_of(const Standard& standard, const io::Json& repl
                                                 : std::nullopt;
 }
 
+NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
+                      const config::Node& node, bool tries) {
+  const config::Fleet& fleet = standard.fleet;
+  const config::Role role = fleet.role_of(node);
+  NodeStatus status{.name = node.name, .role = role};
+  try {
+    status.passed_trial = tries && ask(files, node, {{"try", "uplink"}}).value("works", true);
+    const io::Json reply = ask(files, node, io::Json::object());
+    status.version = reply.at("version");
+    // No count at all must not pass for no flows.
+    if (reply.at("metrics").get<std::string>().empty()) {
+      throw Error("it cannot read its own metrics");
+    }
+    read_metrics(reply.at("metrics"), status);
+    const std::string health = reply.at("health");
+    status.is_healthy = health.starts_with("ready\n");
+    status.awaits_restart = reply.value("awaits_restart", false);
+    status.run = reply.value("run", "");
+    status.uptime = 1s * reply.value("uptime", 0);
+    if (!standard.state.follows(reply.value("state", ""))) {
+      status.state = NodeState::kAhead;
+      status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
+    } else if (const auto lag = lag_of(standard, reply, role)) {
+      status.drains_anyway = node.draining && look_at(files, node).drains();
+      // One that cannot write has taken all that it can.
+      status.state = status.drains_anyway && !reply.value("unsaved", "").empty()
+                         ? NodeState::kDraining
+                         : NodeState::kOutdated;
+      status.detail = *lag + "; run `refractctl apply`";
+    } else if (!status.is_healthy) {
+      status.state = node.draining ? NodeState::kDraining : NodeState::kStarting;
+      status.detail = health.substr(0, health.find('\n'));
+    } else if (node.draining) {
+      status.state = NodeState::kDraining;
+    } else if (!standard.fleet_files.at(reply.at("fleet"))) {
+      status.state = NodeState::kStopped;
+    } else {
+      status.state = role == config::Role::kTap && fleet.tap(node.name).only_observes()
+                         ? NodeState::kObserving
+                         : NodeState::kReady;
+    }
+    if (const std::string cause = reply.value("unsaved", "");
+        status.detail.empty() && !cause.empty()) {
+      status.detail = fmt::format("{}: {}", kOnlyInMemory, cause);
+    }
+    if (status.detail.empty() && status.awaits_restart) {
+      status.detail = "a change waits for its restart";
+    }
+    if (status.detail.empty() && status.version != REFRACT_VERSION) {
+      status.detail = "it runs another version than this refractctl, which is " REFRACT_VERSION;
+    }
+  } catch (const std::exception& error) {
+    status.state = NodeState::kDown;
+    status.detail = error.what();
+  }
+  return status;
+}
+
 }  // namespace
 
 Standard::Standard(const io::FleetFiles& files)
@@ -154,73 +217,18 @@ Standard::Standard(const io::FleetFiles& files)
   }
 }
 
-NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
-                      const config::Node& node) {
-  const config::Fleet& fleet = standard.fleet;
-  const config::Role role = fleet.role_of(node);
-  NodeStatus status{.name = node.name, .role = name_of(role)};
-  try {
-    const io::Json reply = ask(files, node, io::Json::object());
-    status.version = reply.at("version");
-    // No count at all must not pass for no flows.
-    if (reply.at("metrics").get<std::string>().empty()) {
-      throw Error("it cannot read its own metrics");
-    }
-    read_metrics(reply.at("metrics"), status);
-    const std::string health = reply.at("health");
-    status.is_healthy = health.starts_with("ready\n");
-    status.run = reply.value("run", "");
-    status.uptime = 1s * reply.value("uptime", 0);
-    if (!standard.state.follows(reply.value("state", ""))) {
-      status.state = "ahead";
-      status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
-    } else if (const auto lag = lag_of(standard, reply, role)) {
-      status.drains_anyway = node.draining && look_at(files, node).drains();
-      // One that cannot write has taken all that it can.
-      status.state =
-          status.drains_anyway && !reply.value("unsaved", "").empty() ? "draining" : "outdated";
-      status.detail = *lag + "; run `refractctl apply`";
-    } else if (!status.is_healthy) {
-      status.state = node.draining ? "draining" : "starting";
-      status.detail = health.substr(0, health.find('\n'));
-    } else if (node.draining) {
-      status.state = "draining";
-    } else if (!standard.fleet_files.at(reply.at("fleet"))) {
-      status.state = "stopped";
-    } else {
-      status.state = role == config::Role::kTap && fleet.tap(node.name).only_observes()
-                         ? "observing"
-                         : "ready";
-    }
-    if (const std::string cause = reply.value("unsaved", "");
-        status.detail.empty() && !cause.empty()) {
-      status.detail = fmt::format("{}: {}", kOnlyInMemory, cause);
-    }
-    if (status.detail.empty() && reply.value("awaits_restart", false)) {
-      status.detail = "a change waits for its restart";
-    }
-    if (status.detail.empty() && status.version != REFRACT_VERSION) {
-      status.detail = "it runs another version than this refractctl, which is " REFRACT_VERSION;
-    }
-  } catch (const std::exception& error) {
-    status.state = "down";
-    status.detail = error.what();
-  }
-  return status;
-}
-
 NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
   const FolderLock lock(files);
   const Standard standard(files);
-  return ask_status(files, standard, standard.fleet.node(name));
+  return ask_status(files, standard, standard.fleet.node(name), false);
 }
 
-std::vector<NodeStatus> survey(const io::FleetFiles& files) {
+std::vector<NodeStatus> survey(const io::FleetFiles& files, const std::string& tried) {
   const Standard standard(files);
   std::vector<std::future<NodeStatus>> asked;
   for (const config::Node& node : standard.fleet.nodes()) {
-    asked.push_back(
-        std::async(std::launch::async, ask_status, std::cref(files), std::cref(standard), node));
+    asked.push_back(std::async(std::launch::async, ask_status, std::cref(files),
+                               std::cref(standard), node, node.name == tried));
   }
   std::vector<NodeStatus> all(asked.size());
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });

@@ -1,0 +1,45 @@
+"""What other commands may do while `roll` runs its command for a node."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from lab.runtime import wait_until
+
+RUNNING = "is still running in this folder"
+
+
+def test_no_second_roll_starts_while_the_first_or_its_command_runs(ctl):
+    began, go, daemon = (ctl.root / name for name in ("began", "go", "daemon"))
+    # What it leaves running must not keep the lock.
+    command = f"""exec >/dev/null 2>&1
+        sleep 300 & echo $! >{daemon}
+        echo $PPID >{began}.new; mv {began}.new {began}
+        timeout 300 sh -c 'until [ -e {go} ]; do sleep 0.1; done'"""
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(ctl.run, "roll", command)
+        try:
+            wait_until(began.exists, "the command", 120)
+            assert RUNNING in ctl("roll", "false", ok=False)
+            assert RUNNING in ctl("resume", "tap0", ok=False)
+            os.kill(int(began.read_text()), signal.SIGKILL)
+            first.result()
+            assert RUNNING in ctl("roll", "false", ok=False)
+            go.touch()
+            wait_until(lambda: "the command failed" in ctl("roll", "false", ok=False), "a roll", 60)
+        finally:
+            go.touch()
+            os.kill(int(daemon.read_text()), signal.SIGKILL)
+    ctl("resume", "tap0")
+
+
+def test_an_old_note_passes_over_no_node(ctl):
+    def roll():
+        return ctl("roll", "false", ok=False)
+
+    assert "Restarting tap0" in roll()
+    note = ctl.folder / ".roll"
+    note.write_text(note.read_text().replace('"tap0":["', '"tap0":["an earlier run '))
+    assert "Already restarted by this command: tap0" in ctl("roll", "--wait=1", "false", ok=False)
+    os.utime(note, (0, 0))
+    assert "Restarting tap0" in roll()
