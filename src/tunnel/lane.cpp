@@ -49,8 +49,13 @@ void Lane::greet(const Greeting& greeting) {
 }
 
 void Lane::delivered(uint64_t offset, Instant at) {
-  if (tunnel_) {
-    tunnel_->reached(*flow_, offset, at);
+  if (!tunnel_) {
+    return;
+  }
+  tunnel_->reached(*flow_, offset, at);
+  if (offset >= awaited_end_) {
+    awaited_end_ = offset < packed_until_ ? packed_until_ : UINT64_MAX;
+    tunnel_->note_heard_by_peer(at);
   }
 }
 
@@ -68,7 +73,9 @@ void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
     return;
   }
   if (tunnel_) {
-    tunnel_->pack(*flow_, offset + record.size(), content, now);
+    packed_until_ = offset + record.size();
+    awaited_end_ = std::min(awaited_end_, packed_until_);
+    tunnel_->pack(*flow_, packed_until_, content, now);
   } else {
     std::ranges::fill(content, 0);
     say_detached(content);

@@ -64,8 +64,8 @@ class Lane {
   // `http` is all that such a record holds, be it with frames or not.
   void open_early(uint64_t end, ByteView http, Instant now);
 
-  // The peer's TCP had every byte before `offset` by `at`. Only a hint: it saves needless
-  // resending.
+  // The peer's TCP had every byte before `offset` by `at`. That frees no byte. It saves needless
+  // resending, and shows that the peer hears us.
   void delivered(uint64_t offset, Instant at);
 
   // Null while it is detached. For prefetching.
@@ -99,6 +99,9 @@ class Lane {
   // At the relay, what is still to be said of the greeting; at the client, what has been heard.
   Bytes greeting_bytes_;
   uint64_t opened_until_ = 0;
+  // The ends of the last record with frames, and of one that the peer's TCP has yet to take.
+  uint64_t packed_until_ = 0;
+  uint64_t awaited_end_ = UINT64_MAX;
   bool sealed_any_ = false;
   bool succeeded_ = false;
 };

@@ -19,7 +19,7 @@ static_assert(kRelayGone > kLongestAbsence);
 inline constexpr Duration kLongestOutage = 15min;
 // A client with streams asks for its relay at least this often, whatever that costs.
 inline constexpr Duration kLongestDeafness = 10s;
-// A relay then resets the destinations.
+// A relay that its client has not heard for so long resets the destinations.
 inline constexpr Duration kLongestDesertion = kLongestOutage + 2 * kLongestDeafness;
 // Only after that does a client reset its programs, so that no byte follows their errors. A relay
 // may have heard its client for one flow longer than the client has heard it.

@@ -272,6 +272,46 @@ TEST_F(AbsenceTest, NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram) {
   KNOWN_BUG(3300, { EXPECT_TRUE(finished.got_reset()) << "if its program only half-closed"; });
 }
 
+// A censor passes the client's records, and of the relay's none or only the first bytes.
+TEST_F(AbsenceTest, NorOnceOneThatIsHeardButHearsNothingMayHave) {
+  for (const size_t passes : {size_t{0}, kRecord / 2}) {
+    come_back();
+    FakeEgress::Peer& request = connect();
+    request.room = 0;
+    client->write(id, upload);
+    exchange();
+    const Instant heard = now;
+    for (uint8_t flow = 0; now < heard + kHorizon - 30s; wait(kLongestDeafness), ++flow) {
+      EXPECT_EQ(request.got_reset(), now > heard + kLongestDesertion) << (now - heard) / 1s;
+      tunnel::Lane next_near{Role::kClient, tunnel::Secret{8, flow}};
+      tunnel::Lane next_far{Role::kRelay, tunnel::Secret{8, flow}};
+      ASSERT_TRUE(next_near.attach(client) && next_far.attach(session->tunnel()));
+      if (flow == 6) {
+        client->open({"198.18.0.1", 443});
+      }
+      Bytes record(kRecord);
+      next_near.seal(0, record, now);
+      next_far.open(0, record, now);
+      next_far.seal(0, record, now);
+      next_far.delivered(passes, now);
+      session->poke(now);
+    }
+    wait(1s);
+    EXPECT_TRUE(request.got_reset()) << passes;
+  }
+}
+
+TEST_F(AbsenceTest, ANewStreamIsNotResetThoughItsDestinationAnswersBeforeItsClientHears) {
+  upload_to_a_hung_server();
+  wait(20min);
+  id = client->open({"198.18.0.1", 443}).value();
+  hear_record();
+  ASSERT_EQ(egress.peers.size(), 2);
+  egress.peers.back().become(Socket::State::kOpen, now);
+  wait(5s);
+  EXPECT_FALSE(egress.peers.back().got_reset());
+}
+
 TEST_F(AbsenceTest, ADestinationThatReadsOnlyOnceItHasWrittenGetsAStoppedClientsUpload) {
   FakeEgress::Peer& peer = upload_to_a_hung_server();
   client->leave();

@@ -83,7 +83,7 @@ TEST_F(SessionTest, AnAcknowledgementThatWaitedThroughAPauseCountsFromWhenItPass
   const Instant passed = std::exchange(now, now + 8s);
   Bytes record(kRecord);
   far.seal(offset, record, now);
-  far.delivered(offset, passed);
+  far.delivered(offset + kRecord, passed);
   far.detach();
   wait(kLongestDesertion - 10s);
   EXPECT_FALSE(peer.got_reset());
@@ -95,7 +95,7 @@ TEST_F(SessionTest, RecordsThatWereHeldUpThroughAnOutageDoNotProlongADestination
   const FakeEgress::Peer& peer = connect();
   client->write(id, as_bytes("late"));
   wait(kLongestDesertion - 6s);
-  exchange();
+  hear_record();
   far.detach();
   EXPECT_EQ(as_text(peer.received), "late");
   wait(7s);

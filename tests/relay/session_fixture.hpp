@@ -32,16 +32,23 @@ struct SessionTest : testing::Test, backplane::Sink {
     }
   }
 
-  // One record each way, in no time.
-  void swap_records(size_t size) {
+  // The client's next record, to which none answers.
+  void hear_record(size_t size = kRecord) {
     Bytes record(size);
     near.seal(offset, record, now);
     far.open(offset, record, now);
     session->poke(now);
     serve();
+  }
+
+  // One record each way, in no time.
+  void swap_records(size_t size) {
+    hear_record(size);
+    Bytes record(size);
     far.seal(offset, record, now);
     near.open(offset, record, now);
     offset += size;
+    far.delivered(offset, now);
   }
 
   void exchange(int records = 3) {

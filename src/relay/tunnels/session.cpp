@@ -195,7 +195,12 @@ Instant Session::silent_for(Duration span) const {
   return tunnel_->peer_has_left() ? started_ : std::max(started_, tunnel_->last_contact()) + span;
 }
 
-Instant Session::desertion() const { return silent_for(kLongestDesertion); }
+// The client's horizon runs from when it last heard us, whatever it has sent since.
+Instant Session::desertion(Instant opened) const {
+  return tunnel_->peer_has_left()
+             ? started_
+             : std::max({started_, opened, tunnel_->last_heard_by_peer()}) + kLongestDesertion;
+}
 
 bool Session::is_absent(Instant now) const { return now >= silent_for(kLongestPause); }
 
@@ -278,7 +283,7 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
       tunnel_->evict(event.stream);
       return;
     }
-    streams_[event.stream] = std::make_unique<Stream>(context_, *this, event.stream);
+    streams_[event.stream] = std::make_unique<Stream>(context_, *this, event.stream, now);
   }
   if (const auto found = streams_.find(event.stream); found != streams_.end()) {
     poke(*found->second, now);

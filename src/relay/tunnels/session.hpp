@@ -27,10 +27,12 @@ class Session final : public std::enable_shared_from_this<Session>,
   // There was no room for it, and it only tells its client that an earlier tunnel is gone.
   [[nodiscard]] bool is_surplus() const { return place_ == Place::kNone; }
 
-  // The client has said that it has left, or has been out of touch for longer than it keeps a
-  // stream.
-  [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
-  [[nodiscard]] Instant desertion() const;
+  // The client has said that it has left, or has not heard us for longer than it keeps a stream.
+  // A stream does not inherit the silence from before it was `opened`.
+  [[nodiscard]] bool deserted(Instant now, Instant opened = {}) const {
+    return now >= desertion(opened);
+  }
+  [[nodiscard]] Instant desertion(Instant opened = {}) const;
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
   // It may hold so many bytes more, whatever its seat.
   [[nodiscard]] bool may_overdraw(size_t bytes) const;

@@ -37,12 +37,13 @@ Ending ending_of(Dialer::State failure, const Dialer& dialer) {
 
 }  // namespace
 
-Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
+Stream::Stream(Context& context, Session& session, tunnel::StreamId id, Instant now)
     : Timed(context.timers),
       context_(context),
       session_(session),
       tunnel_(*session.tunnel()),
       id_(id),
+      opened_(now),
       claim_(context.egress.spare_sockets(), session.id()),
       lease_(context.egress.leases()) {}
 
@@ -68,7 +69,7 @@ size_t Stream::move(size_t most, Instant now) {
   if (!socket_) {
     return 0;
   }
-  if (session_.deserted(now) && may_fail_at_client()) {
+  if (session_.deserted(now, opened_) && may_fail_at_client()) {
     close(Ending::kReset);
     return 0;
   }
@@ -80,10 +81,11 @@ size_t Stream::move(size_t most, Instant now) {
   if (uploaded == most) {
     session_.poke(*this, now);
   }
-  if (session_.deserted(now) || tunnel_.was_given_up(id_)) {
+  if (session_.deserted(now, opened_) || tunnel_.was_given_up(id_)) {
     end_.note_client_gone();
   }
-  if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
+  if (const auto ending =
+          end_.advance(tunnel_, id_, *socket_, session_.deserted(now, opened_), now)) {
     close(*ending);
   }
   wake_at(std::min({end_.next_look(), next_trickle_, socket_->next_tending()}));
@@ -107,7 +109,7 @@ bool Stream::may_fail_at_client() const {
 // In whole seconds, so that it seldom changes.
 void Stream::renew_lease(Instant now) {
   if (!closed_ && may_fail_at_client() && socket_->undelivered() > 0) {
-    lease_.set(std::chrono::floor<std::chrono::seconds>(session_.desertion()));
+    lease_.set(std::chrono::floor<std::chrono::seconds>(session_.desertion(opened_)));
     wake_by(now + 1s);
   } else {
     lease_.set(kNever);
@@ -163,7 +165,7 @@ void Stream::dial(Instant now) {
 void Stream::tend_association(Instant now) {
   if (tunnel_.ending(id_) || !tunnel_.peek(id_).empty()) {
     close(Ending::kReset);
-  } else if (session_.deserted(now) || context_.egress.is_behind_unnamed_nat()) {
+  } else if (session_.deserted(now, opened_) || context_.egress.is_behind_unnamed_nat()) {
     close(Ending::kTunnelLost);
   } else if (!pump_) {
     open_association(now);

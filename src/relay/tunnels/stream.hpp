@@ -12,7 +12,7 @@ namespace refract::relay {
 // An association has no destination, and only keeps its DatagramPump for as long as it lasts.
 class Stream final : private Socket::Listener, private Timed {
  public:
-  Stream(Context& context, Session& session, tunnel::StreamId id);
+  Stream(Context& context, Session& session, tunnel::StreamId id, Instant now);
 
   [[nodiscard]] tunnel::StreamId id() const { return id_; }
   // False if it is waiting for its turn already.
@@ -51,6 +51,7 @@ class Stream final : private Socket::Listener, private Timed {
   Session& session_;
   tunnel::Tunnel& tunnel_;
   tunnel::StreamId id_;
+  Instant opened_;
   SpareSockets::Claim claim_;
   // Held while its kernel has bytes that must not arrive after the client has given it up.
   Leases::Lease lease_;
