@@ -84,7 +84,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     if (session->tunnel->broken()) {
       sessions_.lose(*session, now);
     }
-    if (streams_.any_waiting()) {
+    if (streams_.any_waiting() && !is_leaving_) {
       streams_.place_waiting(sessions_.current(), now);
     }
   } else if (session && session->last_heard() > heard) {
@@ -113,13 +113,16 @@ void Client::handle_measured(SocketId socket, uint64_t bytes) {
 void Client::handle_unsent(uint64_t bytes) { overcounted_ += wire_size(bytes); }
 
 void Client::set_allowance(uint64_t bytes, Instant now) {
+  // What was spent within the former allowance is no overdraft.
+  bytes = std::max(bytes, std::min(allowance_, spent_));
   if (std::exchange(allowance_, bytes) != bytes) {
     planner_.replan_by(now);
   }
 }
 
 void Client::leave(Instant now) {
-  allowance_ = std::min(allowance_, spent_);
+  is_leaving_ = true;
+  set_allowance(0, now);
   plan(now);
 }
 
@@ -205,24 +208,35 @@ void Client::handle_timer(Instant now) {
 }
 
 void Client::plan(Instant now) {
-  if (spent_ >= allowance_) {
-    streams_.fail_all(tunnel::Ending::kOverLimit);
-    for (const auto& session : sessions_.all()) {
-      if (!session->tunnel->settled()) {
-        sessions_.lose(*session, now);
-      }
-    }
-    // Only a farewell can start a visit now.
-    flows_.set_budget(kOverdraft - std::min(spent_ - allowance_, kOverdraft));
-    if (spent_ - allowance_ >= kOverdraft) {
-      for (const SocketId socket : flows_.sockets()) {
-        with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
-      }
-    }
-    planner_.stop();
-    take_leave(now);
-    return;
+  spent_ >= allowance_ ? wind_up(now) : plan_visits(now);
+  for (const auto& session : streams_.release_errors(now)) {
+    planner_.await_ends(session, now);
+    planner_.replan_by(now + 50ms);
   }
+}
+
+void Client::wind_up(Instant now) {
+  // A stop is no refusal. A stream that is still opening ends with the client.
+  if (!is_leaving_) {
+    streams_.fail_all(tunnel::Ending::kOverLimit);
+  }
+  for (const auto& session : sessions_.all()) {
+    if (!session->tunnel->settled()) {
+      sessions_.lose(*session, now);
+    }
+  }
+  // Only a tunnel that was given up can start a visit now.
+  flows_.set_budget(kOverdraft - std::min(spent_ - allowance_, kOverdraft));
+  if (spent_ - allowance_ >= kOverdraft) {
+    for (const SocketId socket : flows_.sockets()) {
+      with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
+    }
+  }
+  planner_.stop();
+  take_leave(now);
+}
+
+void Client::plan_visits(Instant now) {
   flows_.set_budget(allowance_ - spent_);
   flows_.report_breaks(decoys_.assessment().patience, now);
   decoys_.review(now);
@@ -325,7 +339,7 @@ void Client::review_shortage(Instant now) {
 StreamId Client::open(const tunnel::Destination& destination, Instant now) {
   const StreamId id = streams_.open(destination, now);
   if (spent_ >= allowance_) {
-    streams_.fail_all(tunnel::Ending::kOverLimit);
+    plan(now);
     return id;
   }
   shortage_.handle_demand(now);

@@ -92,13 +92,15 @@ class Client : private Flow::Listener {
 
   // About what its flows have put on the wire, both ways, with their packets' headers.
   [[nodiscard]] uint64_t spent() const { return spent_; }
-  // Once spent() has come to this, streams fail and no flow starts. Those under way play to their
-  // end, unless that takes it 2 MB further.
+  // Once spent() has come to this, streams fail, and flows start only to settle them with their
+  // relay. Those under way play to their end, unless that takes it 2 MB further.
   void set_allowance(uint64_t bytes, Instant now);
-  // Ends the allowance now, which has the relays told that their streams' client has gone.
+  // Before a stop: the same now, but streams that are not yet ready get no answer.
   void leave(Instant now);
   // A relay that has streams has yet to acknowledge that.
   [[nodiscard]] bool owes_farewell() const;
+  // So many streams have failed, and their programs are not told until the relay has ended them.
+  [[nodiscard]] size_t held_errors() const { return streams_.held_errors(); }
 
   [[nodiscard]] Status status() const { return status_; }
   [[nodiscard]] bool has_small_seat() const;
@@ -109,6 +111,8 @@ class Client : private Flow::Listener {
   void with_flow(SocketId socket, Instant now, Action action);
   void spend(SocketId socket, uint64_t bytes);
   void plan(Instant now);
+  void wind_up(Instant now);
+  void plan_visits(Instant now);
   void take_leave(Instant now);
   void review_shortage(Instant now);
   void handle_answer(Instant now);
@@ -150,6 +154,7 @@ class Client : private Flow::Listener {
   // It pays for the next bytes, so that spent() never goes back.
   uint64_t overcounted_ = 0;
   uint64_t allowance_ = UINT64_MAX;
+  bool is_leaving_ = false;
 };
 
 }  // namespace refract::client

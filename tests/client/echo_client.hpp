@@ -40,6 +40,8 @@ class ClientTest : public testing::Test {
       tunnel->write(event.stream, bytes);
       if (tunnel->ending(event.stream) == Ending::kFinished) {
         tunnel->close(event.stream, Ending::kFinished);
+      } else if (tunnel->peer_has_left() && !tunnel->failing(event.stream)) {
+        tunnel->close(event.stream, Ending::kReset);
       }
     };
     world_.application = [this](const Event& event) {

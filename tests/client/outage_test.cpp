@@ -311,7 +311,7 @@ TEST(Client, OneThatLeavesSoonHasItsRelayTold) {
       world.run(lead);
       client.leave(world.now());
       ASSERT_TRUE(client.owes_farewell());
-      EXPECT_TRUE(!client.peek(id).empty() || client.ending(id) == Ending::kOverLimit);
+      EXPECT_TRUE(!client.peek(id).empty() || client.ending(id) == Ending::kTunnelLost);
       EXPECT_TRUE(world.run(3s, [&] { return relay->peer_has_left(); }))
           << load << " " << lead / 1ms;
     }

@@ -18,7 +18,11 @@ class SpareDialsTest : public ClientTest {
   }
   void write_hello() { client_.write(ids_[0], as_bytes(kHello), world_.now()); }
   void answer_nothing() {
-    world_.destination = [](const auto&, const tunnel::Event&) {};
+    world_.destination = [](const auto& tunnel, const tunnel::Event& event) {
+      if (tunnel->peer_has_left()) {
+        tunnel->close(event.stream, Ending::kReset);
+      }
+    };
   }
 
   static constexpr std::string_view kHello = "\x16\3\1 and so on";

@@ -34,6 +34,9 @@ class Planner {
   void take_leave(const std::shared_ptr<Session>& session, Instant now) {
     planner_of(session).take_leave(now);
   }
+  void await_ends(const std::shared_ptr<Session>& session, Instant now) {
+    planner_of(session).await_ends(now);
+  }
   // Seeks such a relay now and then though it is silent, since it may only be cut off. Any relay
   // was last heard at `station_heard`.
   void remind(const std::shared_ptr<Session>& session, Instant station_heard, Instant now) {

@@ -417,6 +417,16 @@ void TunnelPlanner::take_leave(Instant now) {
   }
 }
 
+void TunnelPlanner::await_ends(Instant now) {
+  constexpr Duration kLongestPause = 5min;
+  const Instant lost_at = session_->state.lost_at();
+  const Duration pause = std::clamp((last_started_ - lost_at) / 2, kFarewellPause, kLongestPause);
+  if (now >= std::max(lost_at, last_started_) + pause) {
+    const goal::Room room{.up = kFarewellBytes, .down = kLineBytes, .within = kLongestDebt};
+    say_farewell({room, fit_for_farewell(now)}, now);
+  }
+}
+
 // After a real crash these visits are in vain, so they are few, and begin when the other relays
 // have taken its load. While no relay at all is heard, none would get through.
 Instant TunnelPlanner::remind(Instant station_heard, Instant now) {

@@ -41,6 +41,8 @@ class TunnelPlanner {
   void take_leave(Instant now);
   // The same now and then for a relay that is silent, since it may only be cut off.
   [[nodiscard]] Instant remind(Instant station_heard, Instant now);
+  // Listens, ever more seldom, for the relay to say that it has ended that tunnel's streams.
+  void await_ends(Instant now);
   // Its first probe starts at once.
   void handle_doubt() { last_started_ = {}; }
 

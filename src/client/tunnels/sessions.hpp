@@ -33,8 +33,12 @@ class Sessions {
   void handle_filler(const Flow& flow, Instant now);
   // A decoy that has worked has answered a tunnel's flow itself.
   void handle_refusal(const Flow& flow, Instant now);
-  // The same, though it raises no doubt. The tunnel prefers tokens if it had used none.
-  static void note_passed_tag(const Flow& flow) { flow.session()->flooded |= !flow.used_token(); }
+  // The same, though it raises no doubt. The tunnel prefers tokens if it had used none. One that
+  // was given up is never doubted, so it tries both in turn: no token draws the news of a death.
+  static void note_passed_tag(const Flow& flow) {
+    Session& session = *flow.session();
+    session.flooded = !flow.used_token() || (session.flooded && !session.state.is_lost());
+  }
   // Any decoy has answered any flow itself.
   void handle_plain_flow(const Flow& flow) { sitting_.note_plain_flow(flow.session().get()); }
 

@@ -279,6 +279,8 @@ void Streams::fail(StreamId id, tunnel::Ending ending) {
   stop_waiting(id);
   if (!stream.ready) {
     hang_up(id, anywhere, tunnel::Ending::kReset);
+  } else if (stream.tunnel().may_deliver(stream.id())) {
+    held_errors_.insert(id);
   }
   release(id);
   stream.failure = ending;
@@ -291,6 +293,24 @@ void Streams::fail_all(tunnel::Ending ending) {
       fail(id, ending);
     }
   }
+}
+
+// A program that has its error may ask again, but a relay delivers all that it has acknowledged.
+std::vector<std::shared_ptr<Session>> Streams::release_errors(Instant now) {
+  std::vector<std::shared_ptr<Session>> awaited;
+  absl::erase_if(held_errors_, [&](StreamId id) {
+    const auto& [session, within] = streams_.at(id).dials.at(0);
+    if (!session->tunnel->may_deliver(within) || session->state.is_gone() ||
+        session->tunnel->broken() || session->has_timed_out(now)) {
+      events_.push_back({Event::Kind::kReadable, id});
+      return true;
+    }
+    if (std::ranges::count(awaited, session) == 0) {
+      awaited.push_back(session);
+    }
+    return false;
+  });
+  return awaited;
 }
 
 bool Streams::any_unanswered() const {
@@ -375,7 +395,7 @@ void Streams::consume(StreamId id, size_t count) {
 std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
   const Stream& stream = streams_.at(id);
   if (stream.failure) {
-    return peek(id).empty() ? stream.failure : std::nullopt;
+    return peek(id).empty() && !held_errors_.contains(id) ? stream.failure : std::nullopt;
   }
   return stream.ready ? stream.tunnel().ending(stream.id()) : std::nullopt;
 }
@@ -385,12 +405,15 @@ std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& e
   Stream& stream = streams_.at(id);
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
-  // An error is final. A program that has closed gets none, so a farewell may carry its last bytes.
-  if (ending && stream.failure && !program.broken() && !program.insight().closed) {
-    stream.tunnel().discard(stream.id());
-  }
   stream.finished = stream.tunnel().finished(stream.id());
-  return ending;
+  // A program that has closed gets no error, so a farewell may carry its last bytes.
+  if (!ending || !stream.failure || program.broken() || program.insight().closed) {
+    return ending;
+  }
+  if (!stream.tunnel().discard(stream.id())) {
+    held_errors_.erase(id);
+  }
+  return held_errors_.contains(id) ? std::nullopt : ending;
 }
 
 void Streams::close(StreamId id, tunnel::Ending ending) {
@@ -398,6 +421,7 @@ void Streams::close(StreamId id, tunnel::Ending ending) {
   // The relay lets only a program's own reset overtake the bytes that it holds.
   const bool is_ours = ending != tunnel::Ending::kFinished && streams_.at(id).failure;
   hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
+  held_errors_.erase(id);
   spares_.closed(id, streams_.at(id).destination.host);
   streams_.erase(id);
 }

@@ -66,6 +66,10 @@ class Streams {
   // Its streams that are ready fail, the others go on without it, and its relay is to be told.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
+  // Lets each program have its error once no byte can follow that. Returns the tunnels whose
+  // relays have yet to say so.
+  std::vector<std::shared_ptr<Session>> release_errors(Instant now);
+  [[nodiscard]] size_t held_errors() const { return held_errors_.size(); }
   void collect_events(Session& session, Instant now);
 
   [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
@@ -157,6 +161,8 @@ class Streams {
   absl::btree_map<StreamId, Stream> streams_;
   // Oldest first.
   std::deque<StreamId> waiting_;
+  // Those that have failed, and whose programs may not know it yet.
+  absl::btree_set<StreamId> held_errors_;
   // When a stream last found the tunnel full.
   Instant full_at_ = Instant::min();
   // When a relay was last avoided for a lack of its own.

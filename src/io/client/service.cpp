@@ -154,7 +154,8 @@ class AsioService final : public Service, private client::Host {
     log_info("{}", spending_.describe());
   }
 
-  // A relay that is not told takes this for an outage, and keeps the destinations waiting.
+  // A relay that is not told takes this for an outage, and keeps the destinations waiting. Our
+  // end resets the programs, so it waits for the relay to deliver no more of theirs.
   void take_leave() override {
     stop_by_ = now() + kLongestStop;
     core_.leave(now());
@@ -211,7 +212,11 @@ class AsioService final : public Service, private client::Host {
   }
 
   void await_farewell() {
-    if (!core_.owes_farewell() || now() >= stop_by_) {
+    if ((!core_.owes_farewell() && core_.held_errors() == 0) || now() >= stop_by_) {
+      if (core_.held_errors() > 0) {
+        log_warning("{} connection(s) are cut, though what they have sent may still arrive",
+                    core_.held_errors());
+      }
       io_.stop();
       return;
     }
