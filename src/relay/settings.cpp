@@ -48,7 +48,7 @@ Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys 
 void Settings::set_bundle(std::string text) {
   bundle_serial_ = config::open_bundle(text).serial;
   bundle_digest_ = config::listings_digest(as_bytes(text));
-  bundle_ = std::move(text);
+  bundle_ = std::make_shared<const std::string>(std::move(text));
 }
 
 const crypto::Key* Settings::station_key(uint8_t id) const {

@@ -31,7 +31,7 @@ class Settings {
   [[nodiscard]] const backplane::PairKey& pair_key(uint16_t node) const {
     return pair_keys_.at(node);
   }
-  [[nodiscard]] const std::string& bundle() const { return bundle_; }
+  [[nodiscard]] const std::shared_ptr<const std::string>& bundle() const { return bundle_; }
   [[nodiscard]] uint64_t bundle_digest() const { return bundle_digest_; }
   [[nodiscard]] uint64_t bundle_serial() const { return bundle_serial_; }
   [[nodiscard]] const EgressPolicy& egress_policy() const { return egress_policy_; }
@@ -47,6 +47,9 @@ class Settings {
   [[nodiscard]] Misses& misses() const { return misses_; }
   [[nodiscard]] Misses& moved_dials() const { return moved_dials_; }
   [[nodiscard]] WayNews& news_of(Way way) const { return news_[static_cast<size_t>(way)]; }
+  // The fleet file on disk has since lost the id that the relay runs with. Taps then tell its users
+  // that their streams are gone, so it must deliver no more of those.
+  [[nodiscard]] std::atomic<bool>& is_removed() const { return is_removed_; }
   // When the operator last asked whether the way out works.
   [[nodiscard]] std::atomic<Instant>& last_trial() const { return last_trial_; }
   // A shard's connections and names have both worked since then.
@@ -60,12 +63,13 @@ class Settings {
   // Worked out here, since each would hold a shard up for 60 µs.
   std::map<uint16_t, backplane::PairKey> pair_keys_;
   Catalogue catalogue_;
-  std::string bundle_;
+  std::shared_ptr<const std::string> bundle_ = std::make_shared<const std::string>();
   uint64_t bundle_serial_ = 0;
   uint64_t bundle_digest_ = 0;
   mutable Misses misses_;
   mutable Misses moved_dials_;
   mutable std::array<WayNews, 3> news_;
+  mutable std::atomic<bool> is_removed_ = false;
   mutable std::atomic<Instant> last_trial_ = Instant::min();
   mutable std::atomic<Instant> last_success_ = Instant::min();
 };

@@ -251,6 +251,9 @@ void Shard::ping(Instant now) {
   if (lag > backplane::kPingInterval) {
     excuse_taps(backplane::kPingInterval, now);
   }
+  if (settings.is_removed()) {
+    context_.sessions.end_all_in_use();
+  }
   context_.uplink.review(now);
   stats.outage = context_.uplink.outage();
   context_.admission.review(settings, now);

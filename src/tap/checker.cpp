@@ -207,7 +207,7 @@ Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
     const uint32_t index = shared_.find_peer({verdict.home.relay, verdict.home.shard});
     Peer& home = shared_.peer(index);
     const bool listed = index != Shared::kNoPeer && !home.is_tap;
-    if (verdict.kind == crypto::Verdict::Kind::kToken || (listed && !is_gone(home, now))) {
+    if (verdict.kind == crypto::Verdict::Kind::kToken || (listed && !is_gone(shared_, home, now))) {
       return listed && home.is_live(now) ? &home : nullptr;
     }
   }

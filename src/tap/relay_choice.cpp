@@ -167,8 +167,15 @@ bool has_refused(const Peer& shard) {
   return shard.kernel_answered > shard.heard && shard.listened == Instant();
 }
 
-bool is_gone(const Peer& shard, Instant now) {
-  return has_refused(shard) && shard.missed_for >= kRelayGone &&
+bool does_not_run(Shared& shared, const Peer& shard) {
+  const Peer& first = shared.peer(shared.place_of({shard.id.node, 0}));
+  return first.heard != Instant{} && shard.id.shard > raw::peek(first.last_shard);
+}
+
+bool is_gone(Shared& shared, const Peer& shard, Instant now) {
+  const bool is_left_out =
+      does_not_run(shared, shard) && shared.peer(shared.place_of({shard.id.node, 0})).is_live(now);
+  return (is_left_out || (has_refused(shard) && shard.missed_for >= kRelayGone)) &&
          now - std::max(shard.heard, shard.heard_elsewhere) > kRelayGone;
 }
 

@@ -26,9 +26,12 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now);
 // Whether the last word from a shard's machine was that nothing listens on its control port.
 bool has_refused(const Peer& shard);
 
-// Whether a shard is dead. Silence may be a cut, so only its kernel's refusal shows that. A
-// firewall can refuse too, so no tap may have heard the shard lately. Only time in which this one
-// heard other shards counts.
-bool is_gone(const Peer& shard, Instant now);
+// Its relay was last started with fewer shards, and the first of those answers for all.
+bool does_not_run(Shared& shared, const Peer& shard);
+
+// Whether a shard is dead. Silence may be a cut, so only its kernel's reset shows that, or its
+// relay's running without it. A firewall can reset too, so no tap may have heard the shard lately.
+// Only time in which this one heard other shards counts.
+bool is_gone(Shared& shared, const Peer& shard, Instant now);
 
 }  // namespace refract::tap

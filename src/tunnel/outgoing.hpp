@@ -14,6 +14,10 @@ class Outgoing {
     buffer_.store(written_, bytes);
     written_ += bytes.size();
   }
+  void share(ByteView bytes, std::shared_ptr<const void> owner) {
+    buffer_.share(written_, bytes, std::move(owner));
+    written_ += bytes.size();
+  }
   size_t write(size_t most, StreamBuffer::Source source) {
     const size_t count = buffer_.extend(written_, most, source);
     written_ += count;
@@ -48,6 +52,8 @@ class Outgoing {
   [[nodiscard]] uint64_t written() const { return written_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] size_t held() const { return written_ - freed_; }
+  // The part of that which takes no memory here.
+  [[nodiscard]] size_t shared() const { return buffer_.shared_from(freed_); }
   [[nodiscard]] size_t unsent() const { return written_ - sent_; }
   // The part of that which credit covers.
   [[nodiscard]] size_t sendable() const {

@@ -23,6 +23,18 @@ void StreamBuffer::store(uint64_t offset, ByteView bytes) {
   }
 }
 
+void StreamBuffer::share(uint64_t offset, ByteView bytes, std::shared_ptr<const void> owner) {
+  shared_.push_back({offset, bytes, std::move(owner)});
+}
+
+size_t StreamBuffer::shared_from(uint64_t offset) const {
+  size_t count = 0;
+  for (const Shared& part : shared_) {
+    count += part.end() - std::clamp(offset, part.offset, part.end());
+  }
+  return count;
+}
+
 size_t StreamBuffer::extend(uint64_t end, size_t most, Source source) {
   const size_t blocks = blocks_.size();
   std::array<MutableBytes, kMostRooms> rooms;
@@ -44,9 +56,19 @@ ByteView StreamBuffer::view(uint64_t begin, uint64_t end) const {
           std::min<uint64_t>(end - begin, kBlockSize - within)};
 }
 
+ByteView StreamBuffer::own_or_shared(uint64_t begin, uint64_t end) const {
+  const auto next = std::ranges::upper_bound(shared_, begin, {}, &Shared::end);
+  if (next == shared_.end()) {
+    return view(begin, end);
+  }
+  return begin < next->offset
+             ? view(begin, std::min(end, next->offset))
+             : next->bytes.subspan(begin - next->offset, std::min(end, next->end()) - begin);
+}
+
 void StreamBuffer::copy(uint64_t offset, MutableBytes out) const {
   while (!out.empty()) {
-    const ByteView part = view(offset, offset + out.size());
+    const ByteView part = own_or_shared(offset, offset + out.size());
     std::copy_n(part.data(), part.size(), out.data());
     out = out.subspan(part.size());
     offset += part.size();
@@ -58,8 +80,10 @@ void StreamBuffer::discard(uint64_t offset, uint64_t end) {
   if (offset >= end) {
     blocks_ = std::vector<Block>();
   } else {
-    blocks_.erase(blocks_.begin(), blocks_.begin() + static_cast<ptrdiff_t>(block - first_block_));
+    const size_t count = std::min<size_t>(block - first_block_, blocks_.size());
+    blocks_.erase(blocks_.begin(), blocks_.begin() + static_cast<ptrdiff_t>(count));
   }
+  std::erase_if(shared_, [&](const Shared& part) { return part.end() <= offset; });
   first_block_ = block;
 }
 

@@ -2,12 +2,9 @@
 
 import random
 import re
-import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from lab import faults, fleet, session
 from lab.plan import Options
@@ -59,9 +56,24 @@ def test_an_https_post_to_a_stalled_site_outlives_a_cut_and_a_loss_of_power_is_a
             assert read(program) == (b"", "error")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 3470: a relay that is removed while it is cut off runs on")
-def test_no_request_follows_the_error_that_a_removal_gives():
+def test_a_firewall_that_refuses_for_a_relay_is_not_taken_for_its_death():
+    with session.running("refusal", Options(taps=1, relays=2, clients=1)) as lab:
+        program, site = connect(lab)
+        relay = relay_of(lab, site)
+        with program, site:
+            lab.output(relay, ["nft", """table inet fault {
+                chain in { type filter hook input priority 0; iifname backplane reject; }
+                chain out { type filter hook output priority 0; oifname backplane ip protocol udp drop; }
+            }"""])
+            program.sendall(b"line")
+            time.sleep(CUT_SECONDS)
+            lab.output(relay, ["nft", "delete table inet fault"])
+            assert read(site, 4)[0] == b"line"
+            site.sendall(ANSWER)
+            assert read(program, len(ANSWER))[0] == ANSWER
+
+
+def test_a_relay_that_reads_of_its_removal_delivers_no_more():
     with session.running("removal", Options(taps=1, relays=2, clients=1)) as lab:
         program, site = connect(lab)
         relay = relay_of(lab, site)
@@ -73,7 +85,7 @@ def test_no_request_follows_the_error_that_a_removal_gives():
             faults.cut(lab, relay)
             lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab),
                                     "relay", "remove", relay.name])
-            if read(program) != (b"", "error"):
-                pytest.fail("the removal gave the program no error")
-            arrived = len(site.recv(len(POST), socket.MSG_PEEK))
-            assert len(read(site, arrived + 1)[0]) == arrived
+            assert read(program) == (b"", "error")
+            wait_until(lambda: not lab.output(relay, sockets), "the relay to reset the site", 30)
+            arrived, ending = read(site)
+            assert len(arrived) < len(POST) and ending == "error"

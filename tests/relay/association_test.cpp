@@ -43,6 +43,27 @@ struct AssociationTest : SessionTest {
 
 using Texts = std::vector<std::string>;
 
+TEST_F(AssociationTest, OneThatCouldGetNoPortIsRefusedAndAGreedyUserLeavesPortsToOthers) {
+  egress.spare_sockets().set_port_limit(8);
+  const auto takes_all = [&] {
+    size_t granted = 0;
+    for (; !client->ending(id = associate()); ++granted) {
+      send("198.18.0.1");
+    }
+    EXPECT_EQ(client->ending(id), tunnel::Ending::kOverLimit);
+    return granted;
+  };
+  EXPECT_EQ(takes_all(), 3) << "beside its first";
+  const auto first_user = session;
+  for (const size_t granted : {2, 1, 1, 0}) {
+    come_back();
+    EXPECT_EQ(takes_all(), granted);
+  }
+  EXPECT_EQ(egress.ports.size(), 7);
+  first_user->end();
+  EXPECT_EQ(takes_all(), 2);
+}
+
 TEST_F(AssociationTest, AHostThatNeverAnswersCannotBeFlooded) {
   for (int count = 0; count < 20'000; ++count) {
     send("198.18.0.1", 3478, 1200);

@@ -48,7 +48,7 @@ struct MessengerTest : SessionTest {
       exchange(1);
       while (const auto message = client->poll_message()) {
         const bool is_newest = message->type == MessageType::kBundleRest &&
-                               as_text(message->body).ends_with(context.settings->bundle());
+                               as_text(message->body).ends_with(*context.settings->bundle());
         all.emplace_back(message->type == MessageType::kSeat ? kSeats.at(message->body.at(0))
                          : is_newest                         ? "bundle"
                          : message->body == context.settings->catalogue().part(0) &&
@@ -60,6 +60,22 @@ struct MessengerTest : SessionTest {
     return all;
   }
 };
+
+TEST_F(MessengerTest, ABundleThatWaitsForAnIdleClientTakesNoneOfTheShardsMemory) {
+  begin_a_chat();
+  const size_t before = context.stats.buffered;
+  publish(2);
+  wait(1min);
+  ASSERT_GT(session->tunnel()->unsent(), 200'000);
+  EXPECT_LT(context.stats.buffered, before + 100);
+  // Other messages lie before it and behind it, and it outlives its settings.
+  client->send_message(MessageType::kWantTokens, {});
+  exchange(1);
+  publish(3);
+  wait(1s);
+  EXPECT_THAT(heard(), ElementsAre("other", "other", "bundle"));
+  EXPECT_EQ(session->tunnel()->shared(), 0);
+}
 
 TEST_F(MessengerTest, TheNewsOfATurnDoesNotWaitBehindABundle) {
   begin_a_chat();
@@ -129,7 +145,7 @@ TEST_F(MessengerTest, ABundleGoesOnFromAMarkOnlyIfThatIsInIt) {
     Reader in(answer->body);
     EXPECT_EQ(in.u64(), digest);
     EXPECT_EQ(in.u32(), offset);
-    EXPECT_TRUE(as_text(in.rest()) == context.settings->bundle().substr(offset));
+    EXPECT_TRUE(as_text(in.rest()) == context.settings->bundle()->substr(offset));
   }
 }
 

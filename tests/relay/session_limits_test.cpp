@@ -164,6 +164,28 @@ TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
   EXPECT_EQ(as_text(old.received), "old");
 }
 
+TEST_F(SessionTest, AUserWhoWasSentAwayFindsAPlaceThoughItsChatGoesOn) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  const auto serving = context.settings = settings_of(fleet);
+  fleet.relays[0].draining = true;
+  const std::array<std::function<void()>, 2> ways{[&] { context.sessions.send_away(); },
+                                                  [&] {
+                                                    context.settings = settings_of(fleet);
+                                                    client->open({"198.18.0.1", 443});
+                                                  }};
+  for (const auto& send_away : ways) {
+    const FakeEgress::Peer& chat = connect();
+    EXPECT_EQ(context.admission.check_tunnel(*serving), Outcome::kTunnelLimit);
+    send_away();
+    go_on(1s);
+    context.settings = serving;
+    EXPECT_EQ(context.admission.check_tunnel(*serving), std::nullopt);
+    EXPECT_FALSE(chat.got_reset());
+    come_back();
+  }
+}
+
 TEST_F(SessionTest, NorDoesOneWithALongLineWhileAnotherHasRoom) {
   connect();
   for (int i = 0; i < 200; ++i) {

@@ -19,7 +19,7 @@ TEST_F(SessionTest, ABundleThatIsPublishedLaterIsSentUnasked) {
   const Bytes body = client->poll_message().value().body;
   Reader in(body);
   EXPECT_EQ(tunnel::BundleMark::read(in).offset, 0);
-  EXPECT_EQ(as_text(in.rest()), newer->bundle());
+  EXPECT_EQ(as_text(in.rest()), *newer->bundle());
 }
 
 TEST_F(SessionTest, AProfileThatIsTooLargeToSendHoldsUpNoOtherMessage) {

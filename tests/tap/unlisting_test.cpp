@@ -108,6 +108,21 @@ TEST_F(LoneTap, ShardsThatEndedLongAgoDoNotDelayMoreClients) {
   EXPECT_TRUE(taps[1]->ready());
 }
 
+// The relay's kernel accepts for the shard that is left.
+TEST_F(LoneTap, TheUsersOfAShardThatARestartLeftOutAreToldThatItIsGone) {
+  lower_shards();
+  fleet.taps[0].clients = {};
+  run(kLongLinger + 1s);
+  reload();
+  taps[1]->handle_probe_answer(kFirstRelay, true, now, 1ms);
+  run(kPingInterval);
+  say_hello(tag({kFirstRelay, 1}));
+  run(1ms);
+  const auto tagged = received(Kind::kTagged);
+  ASSERT_EQ(tagged.size(), 1);
+  EXPECT_EQ(tagged[0].as<Tagged>().home, Tagged::Home::kGone);
+}
+
 TEST_F(LoneTap, ThoseThatEndedLatelyDo) {
   lower_shards();
   run(10s);

@@ -335,11 +335,17 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   daemon.run(
       self,
       [&] {
+        const bool is_removed =
+            std::ranges::count(files.fleet().relays, self.id, &config::Relay::id) == 0;
+        if (is_removed && !settings->is_removed().exchange(true)) {
+          spdlog::warn("the fleet no longer has {}'s id, so it resets its streams", name);
+        }
         config::Fleet fleet = read_fleet(files, options);
         config::NodeKeys keys = files.keys_of(fleet, fleet.relay(name));
         check_egress(fleet.relay(name), settings->self().egress_addresses);
         const bool waits = keep_identity(*settings, fleet, keys);
         published = settings = read_settings(files, name, fleet, keys, settings.get());
+        settings->is_removed() = is_removed;
         for (const auto& shard : shards) {
           shard->reload(settings);
         }

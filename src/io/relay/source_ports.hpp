@@ -24,6 +24,8 @@ class SourcePorts {
   // destination has about three quarters of them.
   bool choose(const Endpoint& to, crypto::Random& random,
               absl::FunctionRef<bool(uint16_t)> is_taken);
+  // The rest of the range is left to the host and to lookups. That holds for UDP too.
+  [[nodiscard]] size_t count() const { return ports_.size(); }
 
  private:
   std::vector<uint16_t> ports_;

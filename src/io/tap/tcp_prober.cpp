@@ -7,15 +7,24 @@
 #include "io/station/socket_address.hpp"
 
 namespace refract::io {
+namespace {
+
+// A firewall's "port unreachable" fails a connect() just as a kernel's reset does. Only the former
+// is also left in the socket's queue of errors.
+bool has_icmp_error(int socket) { return recv(socket, nullptr, 0, MSG_ERRQUEUE) >= 0; }
+
+}  // namespace
 
 // A probe that cannot be sent is lost, as it might be on the wire.
 void TcpProber::probe(uint16_t relay, const Endpoint& control_port) {
   Descriptor link(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // The handshake's last ACK is held back, and closing sends a RST in its place.
   constexpr int kOff = 0;
+  constexpr int kOn = 1;
   constexpr linger kReset{.l_onoff = 1};
   constexpr int kService = backplane::kUrgentService;
   setsockopt(link.get(), SOL_IP, IP_TOS, &kService, sizeof kService);
+  setsockopt(link.get(), SOL_IP, IP_RECVERR, &kOn, sizeof kOn);
   setsockopt(link.get(), SOL_TCP, TCP_QUICKACK, &kOff, sizeof kOff);
   setsockopt(link.get(), SOL_SOCKET, SO_LINGER, &kReset, sizeof kReset);
   const SocketAddress to = SocketAddress::of(control_port);
@@ -43,7 +52,7 @@ std::vector<TcpProber::Answer> TcpProber::await(Instant deadline) {
       int error = 0;
       socklen_t size = sizeof error;
       getsockopt(link.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-      if (error == 0 || error == ECONNREFUSED) {
+      if (error == 0 || (error == ECONNREFUSED && !has_icmp_error(link.get()))) {
         // The kernel's own measure leaves out any stall of this thread.
         tcp_info info{};
         size = sizeof info;

@@ -42,7 +42,7 @@ bool Association::send_from(size_t socket, const Endpoint& to, ByteView payload)
 }
 
 DatagramSocket* Association::open_socket(size_t socket, const IpAddress& peer) {
-  if (!ports_.empty() && !claim_.may_grow()) {
+  if (!ports_.empty() && !(claim_.may_grow() && claim_.may_take_port())) {
     return nullptr;
   }
   Port& port = ports_.try_emplace(socket, listener_).first->second;
@@ -51,13 +51,19 @@ DatagramSocket* Association::open_socket(size_t socket, const IpAddress& peer) {
     ports_.erase(socket);
     return nullptr;
   }
-  claim_.set_sockets(ports_.size());
+  count_sockets();
   return port.socket.get();
 }
 
 void Association::close_socket(size_t socket) {
   ports_.erase(socket);
+  count_sockets();
+}
+
+// It keeps a port even while it has no socket, so that it is sure of its first.
+void Association::count_sockets() {
   claim_.set_sockets(ports_.size());
+  claim_.set_ports(std::max<size_t>(ports_.size(), 1));
 }
 
 // The sockets take turns.

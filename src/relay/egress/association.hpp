@@ -25,7 +25,9 @@ class Association final : private tunnel::PeerTable::Network {
   // `listener` hears when receive() may have something.
   Association(Egress& egress, const EgressPolicy& policy, SpareSockets::Claim& claim,
               Socket::Listener& listener)
-      : egress_(egress), policy_(policy), claim_(claim), listener_(listener) {}
+      : egress_(egress), policy_(policy), claim_(claim), listener_(listener) {
+    count_sockets();
+  }
 
   void send(const tunnel::Destination& to, ByteView payload, Instant now);
   // Nothing if no datagram waits. The answer is valid until the next call.
@@ -65,6 +67,7 @@ class Association final : private tunnel::PeerTable::Network {
   bool send_from(size_t socket, const Endpoint& to, ByteView payload) override;
   void close_socket(size_t socket) override;
   DatagramSocket* open_socket(size_t socket, const IpAddress& peer);
+  void count_sockets();
 
   Egress& egress_;
   const EgressPolicy& policy_;

@@ -45,4 +45,10 @@ void SpareSockets::Claim::set_lookups(size_t count) {
   pool_.lookups_.set(tunnel_, lookups_, count);
 }
 
+bool SpareSockets::Claim::may_take_port() const {
+  return pool_.ports_.total + pool_.ports_.of(tunnel_) < pool_.port_limit_;
+}
+
+void SpareSockets::Claim::set_ports(size_t count) { pool_.ports_.set(tunnel_, ports_, count); }
+
 }  // namespace refract::relay

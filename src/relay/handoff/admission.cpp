@@ -113,7 +113,7 @@ double Admission::load(const Settings& settings) const {
   return std::min(1.0,
                   std::max({lag_ > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings),
                             memory(settings), descriptors(settings),
-                            part(places_held(), settings.share(settings.self().max_tunnels))}));
+                            part(places_taken(), settings.share(settings.self().max_tunnels))}));
 }
 
 std::pair<double, Outcome> Admission::worst(const Settings& settings, Held held) const {
@@ -218,7 +218,7 @@ bool Admission::could_take_tunnel(const Settings& settings) const {
 
 std::optional<Outcome> Admission::check_own_room(const Settings& settings, bool replaces_one,
                                                  Held held) const {
-  if (settings.self().draining && !replaces_one) {
+  if ((settings.self().draining && !replaces_one) || settings.is_removed()) {
     return Outcome::kStopped;
   }
   if (stats_.outage == Outage::kUnnamedNat) {
@@ -271,7 +271,7 @@ bool Admission::has_room_for_slow_handshake(const Settings& settings, const Endp
 }
 
 bool Admission::has_free_place(const Settings& settings) const {
-  return places_held() + promised_tunnels_ < settings.share(settings.self().max_tunnels);
+  return places_taken() + promised_tunnels_ < settings.share(settings.self().max_tunnels);
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel,

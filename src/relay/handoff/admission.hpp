@@ -128,6 +128,9 @@ class Admission {
   size_t& surplus_tunnels() { return surplus_tunnels_; }
   // The gauge of tunnels that exist, and hold none of the places of `max_tunnels`.
   size_t& placeless_tunnels() { return placeless_tunnels_; }
+  // The gauge of the others whose clients were sent away. They are served as before, but a new
+  // tunnel may have their place.
+  size_t& leaving_tunnels() { return leaving_tunnels_; }
   // The gauge of those that are kept for an absent user's streams.
   size_t& absent_tunnels() { return absent_tunnels_; }
   // The gauge of streams that cannot give way. It may miss some.
@@ -145,6 +148,7 @@ class Admission {
   [[nodiscard]] bool has_entry_for_dead_relay(const Settings& settings) const;
   [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_ - inherited_flows_; }
   [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
+  [[nodiscard]] size_t places_taken() const { return places_held() - leaving_tunnels_; }
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings, Held held = Held::kNow) const;
@@ -158,6 +162,7 @@ class Admission {
   size_t promised_tunnels_ = 0;
   size_t surplus_tunnels_ = 0;
   size_t placeless_tunnels_ = 0;
+  size_t leaving_tunnels_ = 0;
   size_t absent_tunnels_ = 0;
   size_t firm_streams_ = 0;
   Instant reviewed_at_;

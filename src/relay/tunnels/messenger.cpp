@@ -119,9 +119,9 @@ void Messenger::offer_bundle() {
     return;
   }
   bundle_serial_ = settings->bundle_serial();
-  const ByteView text = as_bytes(settings->bundle());
+  const ByteView text = as_bytes(*settings->bundle());
   const tunnel::BundleMark from = bundle_mark_.within(settings->bundle_digest(), text.size());
-  owe({MessageType::kBundleRest, text.subspan(from.offset), settings, from.encode()});
+  owe({MessageType::kBundleRest, text.subspan(from.offset), settings->bundle(), from.encode()});
 }
 
 void Messenger::owe(Owed message) {
@@ -148,9 +148,13 @@ void Messenger::send_owed() {
   const bool takes_bulk =
       told_seat_ == holder_.seat_size() && told_seat_ < tunnel::Seat::Size::kSmall;
   for (auto next = owed_.begin(); next != owed_.end();) {
+    // Every tunnel gets the same bundle and profiles, so memory must not grow with their number.
+    const bool is_shared =
+        next->type == MessageType::kBundleRest || next->type == MessageType::kProfile;
     if (!takes_bulk && next->body.size() >= tunnel::Seat::kBulk) {
       ++next;
-    } else if (tunnel_.send_message(next->type, next->body, next->preface)) {
+    } else if (tunnel_.send_message(next->type, next->body, next->preface,
+                                    is_shared ? next->keeps_body : nullptr)) {
       next = owed_.erase(next);
     } else {
       return;

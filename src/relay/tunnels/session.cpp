@@ -42,7 +42,7 @@ tunnel::Limits limits_of(const config::Limits& limits) {
 size_t bytes_held(const tunnel::Tunnel& tunnel) {
   // It has no socket and no buffer.
   constexpr size_t kPerEvictedStream = 1 << 10;
-  return tunnel.buffered() + tunnel.granted() + tunnel.datagrams_held() +
+  return tunnel.buffered() - tunnel.shared() + tunnel.granted() + tunnel.datagrams_held() +
          tunnel.evicted_count() * kPerEvictedStream;
 }
 
@@ -59,6 +59,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       counted_(context.stats.tunnels),
       surplus_(context.admission.surplus_tunnels(), is_surplus() ? 1 : 0),
       placeless_(context.admission.placeless_tunnels(), place == Place::kHeld ? 0 : 1),
+      leaving_(context.admission.leaving_tunnels(), 0),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       firm_streams_(context.admission.firm_streams(), 0),
@@ -97,6 +98,11 @@ std::optional<Outcome> Session::admit_flow(bool is_spare, Instant now) {
   }
   return has_small_seat() ? Outcome::kSmallSeat
                           : context_.admission.check_large_seat(*context_.settings);
+}
+
+void Session::send_away() {
+  messenger_.send_away();
+  note_sent_away();
 }
 
 // The streams that its client holds back go elsewhere. Those that are open keep their place.
@@ -210,7 +216,9 @@ void Session::update_gauges(Instant now) {
       deserted(now) ? streams_.size() : tunnel_->stream_count() - tunnel_->evicted_count();
   counted_streams_.set(count);
   // A client that is idle or cut off looks as if it had gone. It keeps its tunnel, and nobody out.
-  placeless_.set(place_ != Place::kHeld || is_absent(now) ? 1 : 0);
+  const bool is_placeless = place_ != Place::kHeld || is_absent(now);
+  placeless_.set(is_placeless ? 1 : 0);
+  leaving_.set(is_sent_away_ && !is_placeless ? 1 : 0);
   if (!is_absent(now)) {
     absence_.reset();
   }
@@ -277,6 +285,7 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
     // An idle client has not heard that we are draining, and we may have been called idle already.
     if (moves || is_surplus() || context_.settings->self().draining) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
+      note_sent_away();
       return;
     }
     if (!find_room_for_stream(now)) {
@@ -447,6 +456,7 @@ void Session::end() {
   firm_streams_.set(0);
   surplus_.set(0);
   placeless_.set(0);
+  leaving_.set(0);
   absence_.reset();
   stalled_.clear();
   streams_.clear();

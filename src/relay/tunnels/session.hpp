@@ -41,7 +41,10 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] std::optional<Outcome> admit_flow(bool is_spare, Instant now);
 
   // Tells the client to open its new streams elsewhere.
-  void send_away() { messenger_.send_away(); }
+  void send_away();
+  // Its client has been told so in any way, which is final. So the tunnel leaves its place to its
+  // user's next, however long its open streams last.
+  void note_sent_away() { is_sent_away_ = true; }
 
   // Looks again, no later than this, at whether the client needs the bundle.
   void review_at(Instant at) { wake_by(at); }
@@ -95,6 +98,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::optional<Counted> counted_;
   Counted surplus_;
   Counted placeless_;
+  Counted leaving_;
   Counted buffered_;
   Counted counted_streams_;
   Counted firm_streams_;
@@ -108,6 +112,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::vector<std::pair<tunnel::StreamId, Instant>> stalled_;
   Messenger messenger_;
   bool queued_ = false;
+  bool is_sent_away_ = false;
   RateLimit rate_;
   DatagramRate datagram_rate_;
   RateLimit requests_;

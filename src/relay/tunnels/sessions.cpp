@@ -76,6 +76,14 @@ void Sessions::send_away() {
   }
 }
 
+void Sessions::end_all_in_use() {
+  for (const auto& [id, session] : absl::btree_map(table_)) {
+    if (!session->is_surplus()) {
+      session->end();
+    }
+  }
+}
+
 void Sessions::reseat(Seats& seats, Instant now) {
   for (const auto& [id, session] : table_) {
     seats.reseat(*session, now);

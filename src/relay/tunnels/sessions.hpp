@@ -52,6 +52,8 @@ class Sessions {
   void add(std::shared_ptr<Session> session);
   void remove(uint64_t tunnel) { table_.erase(tunnel); }
   void send_away();
+  // Resets every stream. Surplus tunnels have none, and stay to tell their clients.
+  void end_all_in_use();
   // Rationing has begun or ended.
   void reseat(Seats& seats, Instant now);
   // For a user who is being refused memory or descriptors at this moment, and for no other cause:

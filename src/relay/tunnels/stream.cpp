@@ -178,7 +178,7 @@ void Stream::open_association(Instant now) {
     wake_at(now + kLookAtVerdict);
   } else if (verdict == Uplink::Verdict::kDead) {
     close(Ending::kTunnelLost);
-  } else if (session_.associations() >= kMostAssociations) {
+  } else if (session_.associations() >= kMostAssociations || !claim_.may_take_port()) {
     close(Ending::kOverLimit);
   } else {
     confirm(now);
@@ -232,6 +232,9 @@ void Stream::trickle(Instant now) {
 }
 
 void Stream::close(Ending ending) {
+  if (ending == Ending::kTunnelLost) {
+    session_.note_sent_away();
+  }
   tunnel_.close(id_, ending);
   closed_ = true;
 }
