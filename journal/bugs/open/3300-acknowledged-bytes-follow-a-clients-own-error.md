@@ -1,13 +1,26 @@
-# Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)
+# Bug 3300: bytes that a relay has acknowledged can follow an error (partly fixed)
 
-**Found by** a developer (a model), by reading, as what [the two rules](../../decisions/final-errors.md) leave.
+**Found by** a developer (a model), by reading, as what [the two rules](../../decisions/final-errors.md) leave. Testers (models) then recorded it after 6 of 1,617 and 18 of 582 errors.
 
-**How it shows.** A destination has stopped reading, so the relay holds part of a request. Then the client is stopped or killed, or reaches its daily cap. Its program is reset, and the destination gets the request when it reads again.
-The same happens at the horizon to a program that has half-closed and waits, if its destination has read nothing, or too little, for those 16 minutes.
-It happened once [in a record](../../runs/record-of-060.md) after a relay's kill, when both sides had half-closed. The relay's kernel then delivers the rest. The test does not stage that case.
+**How it showed.** A destination has stopped reading, so the relay holds part of a request. Then the client is stopped or killed, or reaches its daily cap. Its program is reset, and the destination gets the request when it reads again. At a stop, bytes under way reached even a destination that read.
 
-**Cause.** P2 has the relay deliver every byte that it has acknowledged, and a client that is gone cannot make its program wait. To the relay, a half-close looks like the close of a program that gets no error and wants its upload.
+**Cause.** P2 has the relay deliver every byte that it has acknowledged, and the client reset its programs before it had told the relay anything.
 
-**Not built.** A client that stops could tell the relay which programs it has reset. That would break P2 for them, and does nothing for a kill or an outage.
+**Fix.** A client that is alive holds each error back until no byte can follow it: the relay has ended that stream, or is dead, or the horizon has passed. A stream that has sent nothing gets its error at once. Relays already ended the streams of a client that has left, so the wire is unchanged, and older relays do their part.
 
-**Test,** expected to fail: `AbsenceTest.NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram`.
+The first draft did not fail such streams at all, and waited for the relay's end. That let the rest of a request leave after the cap, and a stream whose unsent bytes were dropped could end cleanly. Now the stream fails as before, and only the news is held.
+A tunnel that was given up went on using tokens, which no other relay can greet, so its relay's death stayed unknown. It now tries both kinds of tag in turn.
+
+**Cost.** At the cap a reset comes about a second later. If the destination has stalled or the network is down, it can take 16 minutes or more, and a program that writes and closes meanwhile hears of nothing, as in any outage. The visits that ask come out of the cap's 2 MB. A stop more often takes a visit of its own, within its 3 s.
+
+## What remains, and why
+
+| Case | Why no rule mends it |
+|---|---|
+| The client is killed, or its stop's 3 s run out | The kernel resets the program when the process ends. The relay has acknowledged the bytes by then. To drop them breaks P2 and needs word to reach the relay, and to deliver them follows the error |
+| The horizon passes while the relay delivers to a slow reader | The client hears nothing, so it cannot tell a relay that delivers from one with no power. It must give an error some time. The relay may drop the bytes of a program that surely waits, and does. But a half-close looks like the close of a program that wants its upload, and after a farewell the program may have had its error already |
+| A running relay is removed by force or by hand, and never reads of it. Or a firewall answers for it with TCP resets | Every packet that taps see is what a dead relay would draw. To believe neither would make each crash a wait of 16 minutes |
+| The relay's whole machine stands still past the horizon | Its kernel may send before any timer of ours runs |
+| A censor forges TCP's acknowledgements for 16 minutes | This one can be mended, at a price: see [bug 5005](../fixed/5005-a-request-was-done-after-its-error-in-a-one-way-outage.md). Or the client could count its horizon from its last flow that a relay may have taken. Neither was built |
+
+**Tests.** `HeldError.*`. Expected to fail: `AbsenceTest.NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram`, for the half-closed upload.
