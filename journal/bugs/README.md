@@ -130,7 +130,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2180: an open page takes the whole ration of addresses (open)](open/2180-an-open-page-takes-the-ration-of-addresses.md)
 - [Bug 2181: after `down`, a query for the device's name server leaves in the clear (open)](open/2181-a-query-for-the-devices-server-leaves-after-down.md)
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
-- [Bug 3300: bytes that a relay has acknowledged can follow a client's own error (open)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
+- [Bug 3300: bytes that a relay has acknowledged can follow an error (partly fixed)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 - [Bug 3420: on a path with queues, a refracted flow's round trip is too steady (open)](open/3420-a-steady-round-trip-on-a-queued-path.md)
 - [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3620: under overlapping faults, drains lose more ordinary packets (open)](open/3620-a-death-beside-a-drained-link.md)
@@ -901,6 +901,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5002: an upload was cut if a site that had half-closed paused for 15 minutes (fixed)](fixed/5002-an-upload-is-cut-behind-a-shut-window.md)
 - [Bug 5003: a clean close became a reset, and netcat lost the end of a file (fixed)](fixed/5003-a-clean-close-becomes-a-reset.md)
 - [Bug 5004: a hung relay's kernel delivered a request after its error (fixed)](fixed/5004-a-hung-relay-delivers-after-the-error.md)
+- [Bug 5005: in a one-way outage, a request was done after its error (fixed)](fixed/5005-a-request-was-done-after-its-error-in-a-one-way-outage.md)
 - [Bug 5100: the hook kept a working link closed while the carrier had no other way (fixed)](fixed/5100-a-working-link-stayed-closed.md)
 - [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
 - [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)
@@ -909,6 +910,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5203: the device gave UDP answers the wrong source](fixed/5203-udp-answers-had-the-wrong-source.md)
 - [Bug 5204: a program could crash if it exited while its client ran](fixed/5204-an-exit-with-a-running-client-crashed.md)
 - [Bug 5207: a `chdir` moved the state, and renewed the cap](fixed/5207-a-chdir-moved-the-state.md)
+- [Bug 5208: a stop was blamed on the daily cap (fixed)](fixed/5208-a-stop-was-blamed-on-the-cap.md)
+- [Bug 5210: a lowered cap left destinations waiting (fixed)](fixed/5210-a-lowered-cap-left-destinations-waiting.md)
 - [Bug 5300: draining a group's only tap, as told, let decoys be heard](fixed/5300-draining-the-only-tap.md)
 - [Bug 5301: `drain` passed a tap that carried only the way back](fixed/5301-drain-passed-the-way-back.md)
 - [Bug 5302: `roll --routes` put routes back on a tap that the operator had drained](fixed/5302-routes-onto-a-drained-tap.md)
@@ -920,9 +923,13 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5311: `roll` undid a `drain` that was given meanwhile](fixed/5311-roll-undid-a-drain.md)
 - [Bug 5312: after naming a skipped node, `roll` started over](fixed/5312-roll-started-over.md)
 - [Bug 5317: `roll` could not restart the nodes after `key replace-backplane`](fixed/5317-roll-after-a-theft.md)
+- [Bug 5400: users' UDP sockets took the resolver's ports (fixed)](fixed/5400-udp-sockets-took-the-resolvers-ports.md)
+- [Bug 5401: a new bundle filled a nearly idle relay (fixed)](fixed/5401-a-new-bundle-filled-the-relay.md)
+- [Bug 5402: after a drain or a short outage, a relay locked its own users out (fixed)](fixed/5402-a-resumed-relay-locked-its-users-out.md)
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)
 - [Bug 5703: the hook could not serve taps whose names have capitals (fixed)](fixed/5703-the-hook-could-not-serve-taps-with-capitals.md)
 - [Bug 5704: a warden was ready though its hook could not reach BIRD (fixed)](fixed/5704-ready-though-the-hook-could-not-reach-bird.md)
+- [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)

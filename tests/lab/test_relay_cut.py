@@ -63,7 +63,8 @@ def test_a_firewall_that_refuses_for_a_relay_is_not_taken_for_its_death():
         with program, site:
             lab.output(relay, ["nft", """table inet fault {
                 chain in { type filter hook input priority 0; iifname backplane reject; }
-                chain out { type filter hook output priority 0; oifname backplane ip protocol udp drop; }
+                chain out { type filter hook output priority 0;
+                            oifname backplane ip protocol udp drop; }
             }"""])
             program.sendall(b"line")
             time.sleep(CUT_SECONDS)
