@@ -64,6 +64,19 @@ TEST_F(OptOutTest, ASiteThatOnlyAnInvitationNamedGoesWithIt) {
   EXPECT_THAT(decoys.decoys(), testing::IsEmpty());
 }
 
+TEST_F(OptOutTest, ASecondBundleRightBehindAnOptOutFindsThatSiteGone) {
+  config::Bundle bundle = world_.bundle;
+  bundle.opt_outs = {config::opt_out_of(bundle.decoys.back().profile)};
+  bundle.decoys.pop_back();
+  crypto::Random random(1);
+  WorkingSet decoys(random);
+  decoys.adopt(world_.bundle);
+  decoys.review(world_.now());
+  decoys.adopt(bundle);
+  EXPECT_EQ(decoys.decoys().size(), bundle.decoys.size());
+  EXPECT_NO_THROW(std::ignore = decoys.ways_under(bundle));
+}
+
 TEST_F(OptOutTest, ARelayThatMissedTheChangeCannotListTheSiteAgain) {
   config::Bundle bundle = world_.bundle;
   const config::Bundle::Decoy gone = bundle.decoys.back();

@@ -103,6 +103,11 @@ void WorkingSet::drop_unlisted() {
       return !found->second.is_member;
     });
   }
+  // A second list may come before the next review.
+  std::erase_if(offered_, [&](const auto& decoy) {
+    return std::ranges::none_of(
+        groups_, [&](const Group& group) { return std::ranges::count(group.members, decoy) > 0; });
+  });
   learned_ = true;
 }
 
