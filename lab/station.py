@@ -89,7 +89,8 @@ def launch(lab: Lab, host: Host, flags: Argv = ()) -> None:
     if host in lab.plan.taps and not state.parent.is_mount():
         run(["mount", "-t", "bpf", "bpf", state.parent])
     state.mkdir(exist_ok=True)
-    lab.spawn(host, JOB, [*_command(lab, host), *flags])
+    lab.spawn(host, JOB, [*_command(lab, host), *flags],
+              {"RUNTIME_DIRECTORY": str(state)} if host in lab.plan.relays else None)
 
 
 def wait_ready(lab: Lab, host: Host) -> None:

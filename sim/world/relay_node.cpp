@@ -39,6 +39,10 @@ void RelayNode::boot() {
   backplane::Sink& sink = *this;
   relay::Egress& egress = *this;
   core_.emplace(settings_, 0, sink, egress, random_, world_.wall_time(), local_now());
+  if (world_.scenario.wardens) {
+    kept_word_ = kept_word_ ? kept_word_ : std::make_shared<relay::RouteGroup::KeptWord>();
+    core_->keep_word_in(kept_word_);
+  }
   // Or a few users would seldom be enough for taps to hold their ACKs. Those Collects take
   // 13 Mbit/s for each tap, which no real shard spends on so few, so not where the link has a
   // limit.

@@ -50,6 +50,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   std::shared_ptr<relay::Settings> settings_;
   crypto::Random random_;
   std::optional<relay::Shard> core_;
+  std::shared_ptr<relay::RouteGroup::KeptWord> kept_word_;
   Alarm alarm_;
   Instant paused_until_;
   Instant away_from_;

@@ -22,6 +22,11 @@ class Shard {
   // The relay's id, its number of shards and the backplane's key must stay the same.
   void reload(std::shared_ptr<const Settings> settings, Instant now);
 
+  // For a relay's first shard, whose word counts with taps. Call before anything else.
+  void keep_word_in(std::shared_ptr<RouteGroup::KeptWord> kept) {
+    context_.group.keep_word_in(std::move(kept));
+  }
+
   // Whether others may go first, since its flow's race with the decoy is over.
   static bool can_wait(ByteView datagram);
   void handle_datagram(ByteView datagram, Instant now);

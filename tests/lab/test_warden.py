@@ -139,3 +139,15 @@ def test_the_hook_keeps_one_link_and_takes_another_back_when_that_fails(lab):
     in_parallel(lambda tap: faults.inject(lab, "boot", tap), ("tap1", "tap2"))
     await_all_open(lab)
     await_pages(lab)
+
+
+def test_a_tap_finds_a_witness_though_the_warden_is_dead_and_the_relays_have_restarted():
+    """In a lab of its own, since a relay that has restarted is of no help to a tap for 270 s."""
+    with session.running("dead-warden", OPTIONS) as lab:
+        await_pages(lab)
+        faults.inject(lab, "kill", "warden0")
+        for relay in lab.plan.relays:
+            faults.restart(lab, relay)
+        faults.power_off(lab, lab.plan.taps[0])
+        faults.power_on(lab, lab.plan.taps[0])
+        wait_until(lambda: station.ready(lab, lab.plan.taps[0]), "the tap to catch up", 120)

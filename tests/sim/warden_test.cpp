@@ -295,6 +295,16 @@ TEST(Warden, WhenDeadStopsNoHandoffAndTheRelaysVouchForAWitness) {
   EXPECT_THAT(stage.world.report.violations, IsEmpty());
 }
 
+TEST(Warden, WhenDeadLeavesItsWordWithRelaysThatRestart) {
+  Stage stage(Stage::with());
+  stage.strike(kKillWarden);
+  stage.kill_relays();
+  stage.wait(1s);
+  stage.strike(kWipeTap);
+  EXPECT_TRUE(stage.within(1s, [&] { return stage.world.taps[0]->is_ready(); }));
+  EXPECT_THAT(stage.world.report.violations, IsEmpty());
+}
+
 struct Story {
   const char* name;
   Plant plant;
@@ -369,6 +379,12 @@ void gate_is_wiped_beside_a_closed_link(Stage& stage) {
   gate_is_wiped(stage);
 }
 
+void warden_and_relays_die(Stage& stage) {
+  stage.lose_tap();
+  stage.strike(kKillWarden);
+  gate_is_wiped(stage);
+}
+
 void warden_restarts(Stage& stage) {
   stage.lose_tap();
   stage.strike(kKillWarden, 10ms);
@@ -415,6 +431,7 @@ const Story kStories[] = {
     {"ReadsRouter", Plant::kForgetfulHook, 2, warden_restarts},
     {"OwnsUp", Plant::kCoyHook, 2, warden_restarts_after_a_taking_back},
     {"RelaysDoubt", Plant::kUntoldRelays, 2, warden_dies},
+    {"DoubtIsKept", Plant::kUntoldRelays, 2, warden_and_relays_die},
 };
 
 std::ostream& operator<<(std::ostream& out, const Story& story) { return out << story.name; }

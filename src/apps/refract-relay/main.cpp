@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   std::string name;
   std::vector<std::string> public_addresses;
   std::optional<bool> rounds;
+  std::string run_folder;
   bool check = false;
   app.add_option("--fleet", fleet, "The fleet file")->required()->type_name("FILE");
   app.add_option("--name", name, "This relay's name in it")->required()->type_name("NAME");
@@ -23,10 +24,14 @@ int main(int argc, char** argv) {
                  "For measuring: work in rounds always or never, whatever the load")
       ->envname("REFRACT_ROUNDS")
       ->type_name("yes|no");
+  app.add_option("--run-dir", run_folder,
+                 "A folder under /run, where a warden's last word outlasts a restart")
+      ->envname("RUNTIME_DIRECTORY")
+      ->type_name("DIR");
   app.add_flag("--check", check, "Say what this host or its files lack, and change nothing");
   return refract::io::run_program(app, argc, argv, [&] {
     const refract::io::FleetFiles files(fleet);
-    refract::io::RelayOptions options{.name = name, .rounds = rounds};
+    refract::io::RelayOptions options{.name = name, .rounds = rounds, .run_folder = run_folder};
     for (const std::string& text : public_addresses) {
       const auto prefix = refract::Prefix::parse(text);
       if (!prefix) {

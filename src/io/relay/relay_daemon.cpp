@@ -7,6 +7,7 @@
 
 #include "config/bundle.hpp"
 #include "io/relay/heap.hpp"
+#include "io/relay/kept_word.hpp"
 #include "io/relay/preflight.hpp"
 #include "io/relay/shard_thread.hpp"
 #include "io/relay/way_out.hpp"
@@ -304,6 +305,9 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   for (unsigned index = 0; index < settings->self().shards; ++index) {
     shards.push_back(std::make_unique<ShardThread>(settings, index, ports,
                                                    queues.open_for_next_shard(), options.rounds));
+  }
+  if (!options.run_folder.empty()) {
+    shards.front()->keep_word_in(map_kept_word(options.run_folder, settings->self().id));
   }
   NatWatch nat;
   nat.look(settings->self(), shards);

@@ -14,6 +14,8 @@ struct RelayOptions {
   // up to 0.2 ms late, so by default only busy shards do. Set it to let the classifier compare the
   // two (journal/decisions/shard-io.md).
   std::optional<bool> rounds;
+  // For what must outlast a restart, but not a reboot. It may be empty.
+  Path run_folder;
 };
 
 // Runs the relay until SIGTERM or SIGINT. Throws Error if it cannot start.

@@ -153,7 +153,7 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
             .last_shard = last_shard_,
             .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now),
             .relays = relays_};
-  if (RouteGroup::vouches_for(tap, (ping.memory & Ping::kWhole) != 0)) {
+  if (group_.vouches_for(tap, (ping.memory & Ping::kWhole) != 0)) {
     ping.vouched_through = tap.ponged_at;
   }
   ping.set_roster(tap.roster());

@@ -92,6 +92,19 @@ void RouteGroup::set_wardens(const config::Fleet& fleet) {
   }
 }
 
+void RouteGroup::keep_word_in(std::shared_ptr<KeptWord> kept) {
+  kept_word_ = std::move(kept);
+  for (auto& [id, tap] : taps_) {
+    tap.word_ = (*kept_word_)[id] == 1 ? Membership::Word::kVouched : tap.word_;
+  }
+}
+
+void RouteGroup::keep_word(uint16_t tap, bool vouches) {
+  if (kept_word_) {
+    (*kept_word_)[tap] = vouches ? 1 : 0;
+  }
+}
+
 void RouteGroup::note_briefing(uint16_t warden, const backplane::Briefing& briefing, Instant now) {
   for (auto& [id, tap] : taps_) {
     if (tap.warden_ != warden) {
@@ -99,6 +112,7 @@ void RouteGroup::note_briefing(uint16_t warden, const backplane::Briefing& brief
     }
     if (briefing.doubted.has(id)) {
       tap.word_ = Membership::Word::kDoubted;
+      keep_word(id, false);
     } else if (briefing.vouched.has(id)) {
       tap.word_ = Membership::Word::kVouched;
     }
@@ -119,8 +133,10 @@ bool RouteGroup::has_lost_stand_in(const IpAddress& client, Instant now) const {
 }
 
 bool RouteGroup::vouches_for(const Tap& tap, bool is_whole) {
-  return tap.warden_ != 0 && (tap.word_ == Membership::Word::kVouched ||
-                              (tap.word_ == Membership::Word::kNone && is_whole));
+  const bool vouches = tap.warden_ != 0 && (tap.word_ == Membership::Word::kVouched ||
+                                            (tap.word_ == Membership::Word::kNone && is_whole));
+  keep_word(tap.id, vouches);
+  return vouches;
 }
 
 void RouteGroup::note_pause(Duration span, Instant now) {

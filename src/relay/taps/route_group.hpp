@@ -12,6 +12,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <memory>
 #include <ranges>
 #include <span>
 
@@ -41,12 +42,18 @@ class RouteGroup {
     static std::vector<Member> of(std::span<const config::Tap> taps);
   };
 
+  // By tap's id: 1 if the shard vouches for it. A shard that finds this after a restart is like one
+  // that has been cut off from the warden meanwhile, since it records a doubt before it reports it.
+  using KeptWord = std::array<uint8_t, size_t{UINT16_MAX} + 1>;
+
   // Taps that stay keep their state and their place in memory.
   void set_members(std::vector<Member> members);
   // One that is authentic and fresh.
   void note_pong(Tap& tap, const backplane::Pong& pong, Instant now);
   // Call after set_members().
   void set_wardens(const config::Fleet& fleet);
+  // Takes up what an earlier run has left there. Call before any briefing.
+  void keep_word_in(std::shared_ptr<KeptWord> kept);
   // One that is authentic, fresh, and the latest.
   void note_briefing(uint16_t warden, const backplane::Briefing& briefing, Instant now);
   // The tap has acknowledged all of the shard's flows.
@@ -91,7 +98,7 @@ class RouteGroup {
   // For Ping::vouched_through. A warden stands in only once most relays doubt the tap, so half of
   // them can vouch for it when the warden is gone. `is_whole` says that no flow of an earlier run
   // of this shard can still be alive.
-  [[nodiscard]] static bool vouches_for(const Tap& tap, bool is_whole);
+  bool vouches_for(const Tap& tap, bool is_whole);
   // One that is not listed, and so is null, counts as silent.
   [[nodiscard]] bool is_silent(const Tap* tap, Instant now) const {
     return tap == nullptr || (!tap->is_live(now) && !has_just_woken(now));
@@ -114,6 +121,7 @@ class RouteGroup {
   }
   static void add_news(Tap& tap, GateNews news);
   void review_roster();
+  void keep_word(uint16_t tap, bool vouches);
 
   std::map<uint16_t, Tap> taps_;
   // Every packet looks its tap up.
@@ -123,6 +131,7 @@ class RouteGroup {
   uint32_t roster_ = 0;
   uint32_t epoch_ = 0;
   Instant running_since_;
+  std::shared_ptr<KeptWord> kept_word_;
 };
 
 }  // namespace refract::relay
