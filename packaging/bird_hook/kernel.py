@@ -19,8 +19,13 @@ Network = IPv4Network | IPv6Network
 _SOL_NETLINK, _GET_STRICT_CHK = 270, 12
 _RTM_GETROUTE, _REQUEST_DUMP, _NLMSG_ERROR, _NLMSG_DONE = 26, 0x301, 2, 3
 _RTA_DST, _RTA_OIF, _RTA_GATEWAY, _RTA_MULTIPATH, _RTA_VIA = 1, 4, 5, 9, 18
+_RTM_NEWROUTE, _RTM_NEWNEXTHOP, _RTA_NH_ID = 24, 104, 30
+_ROUTES_AND_NEXT_HOPS = 0x40 | 0x400 | 1 << 31
+# In one go, so that a flood of changes cannot hold an answer up.
+_MOST_NEWS = 5000
 _RTN_UNICAST, _LOCAL_TABLE, _BY_KERNEL, _BY_BIRD = 1, 255, 2, 12
 _HEADER, _ROUTE, _ATTRIBUTE = struct.Struct("IHHII"), struct.Struct("8BI"), struct.Struct("HH")
+_HOP = struct.Struct("HxxI")
 
 
 @dataclass(frozen=True)
@@ -61,8 +66,51 @@ class Routes:
         return list(filter(self.leads_beyond, self._all))
 
 
+class Watch:
+    """Tells whether a route crosses an interface. A listing takes tenths of a second beside a full
+    table, so an empty one stands until the kernel announces a change that could concern it."""
+
+    def __init__(self) -> None:
+        self._news = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK,
+                                   socket.NETLINK_ROUTE)
+        self._news.bind((0, _ROUTES_AND_NEXT_HOPS))
+        self._uncrossed: set[int] = set()
+
+    def crossing(self, interface: str) -> Route | None:
+        index = index_of(interface)
+        self._read_news()
+        if index in self._uncrossed:
+            return None
+        if routes := Routes(interface).crossing():
+            return routes[0]
+        self._uncrossed.add(index)
+        return None
+
+    def _read_news(self) -> None:
+        for _ in range(_MOST_NEWS):
+            try:
+                data = self._news.recv(1 << 16)
+            except BlockingIOError:
+                return
+            except OSError:  # Some were lost.
+                self._uncrossed.clear()
+                continue
+            for kind, message in _parts(data, _HEADER):
+                if kind == _RTM_NEWROUTE and self._uncrossed:
+                    self._note_route(dict(_parts(message[_ROUTE.size:], _ATTRIBUTE)))
+                elif kind == _RTM_NEWNEXTHOP:
+                    self._uncrossed.clear()
+        self._uncrossed.clear()
+
+    def _note_route(self, has: dict[int, bytes]) -> None:
+        if _RTA_NH_ID in has:
+            self._uncrossed.clear()
+        self._uncrossed -= {*struct.unpack("I", has.get(_RTA_OIF, bytes(4))),
+                            *(index for index, _ in _parts(has.get(_RTA_MULTIPATH, b""), _HOP))}
+
+
 def _parts(data: bytes, header: struct.Struct) -> Iterator[tuple[int, bytes]]:
-    """Messages and attributes both begin with a size and a kind."""
+    """Each begins with its size, and then has its kind or, if it is a hop, its interface."""
     at = 0
     while at < len(data):
         size, kind = header.unpack_from(data, at)[:2]

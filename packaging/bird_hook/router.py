@@ -76,6 +76,7 @@ class Router:
         self.settings = settings.read(file)
         self._include = Path(self.settings.include)
         self._bird = Bird(self.settings.control, _PATIENCE_SECONDS)
+        self._kernel = kernel.Watch()
         self._memory = include.memory_in(include.read(self._include), self.settings.links)
         now = time.monotonic()
         self._links = {each.tap: _Link(each, self._memory.links[each.tap], now, sound_at=now)
@@ -165,16 +166,18 @@ class Router:
 
     def _is_seen_closed(self, link: _Link, view: View) -> bool:
         interface, now = link.listed.interface, time.monotonic()
-        crossing = kernel.Routes(interface).crossing()
-        if view.is_shut and not crossing and not link.saved.hazard:
+        is_due = link.closed_from < math.inf or now > link.changed_at + _LONGEST_CLOSING_SECONDS
+        if link.saved.hazard or not (view.is_shut or is_due):
+            return False
+        route = self._kernel.crossing(interface)
+        if route and is_due:
+            self._set_hazard(link, f"a route to {route.network} has crossed {interface}"
+                                   " while it was to be closed")
+        elif route or not view.is_shut:
+            self._doubt(link)
+        else:
             settle_seconds = view.is_up * self.settings.settle_ms / 1000
             link.closed_from = min(link.closed_from, now + settle_seconds)
-        elif crossing and (link.closed_from < math.inf
-                           or now > link.changed_at + _LONGEST_CLOSING_SECONDS):
-            self._set_hazard(link, f"a route to {crossing[0].network} has crossed {interface}"
-                                   " while it was to be closed")
-        else:
-            self._doubt(link)
         return link.closed_from <= now
 
     def _lack_of_spare(self, link: _Link, views: dict[str, View]) -> str:

@@ -12,6 +12,7 @@ from bird_pair import FAR, HOOK, NEAR, PATIENCE, PREFIXES, address, pair_of_bird
 from lab.runtime import wait_until
 
 ALL = {0, 1, 2}
+BOTH = "nexthop via {1} nexthop via {0}"
 STATIC_ROUTE = f"route {PREFIXES[FAR][4]} via {address(FAR, 0, 4)}"
 
 
@@ -63,10 +64,11 @@ def test_a_link_stays_closed_whatever_bird_loads_and_opens_afterwards(pair):
     pair.await_used(ALL)
 
 
-@pytest.mark.parametrize("family", [4, 6])
-def test_a_closed_link_that_a_route_crosses_is_not_called_closed(pair, family):
+@pytest.mark.parametrize("family, hops", [(4, "via {0}"), (4, "nhid 7"), (4, BOTH), (6, BOTH)])
+def test_a_closed_link_that_a_route_crosses_is_not_called_closed(pair, family, hops):
+    pair.ip(NEAR, f"nexthop add id 7 via {address(FAR, 0, 4)} dev eth0")
     pair.await_answer("drain tap0", "closed up")
-    hops = " ".join(f"nexthop via {address(FAR, n, family)}" for n in (1, 0))
+    hops = hops.format(*(address(FAR, n, family) for n in (0, 1)))
     pair.ip(NEAR, f"-{family} route add {PREFIXES[FAR][family]} table 100 {hops}")
     assert not pair.order("status tap0").startswith("closed")
     pair.await_answer("status tap0", f"taken-back up .*{PREFIXES[FAR][family]}.* eth0.*")
