@@ -38,11 +38,16 @@ def _settings_file(lab: Lab) -> Path:
     return lab.dir / "hook.toml"
 
 
+def sessions(lab: Lab, tap: str) -> list[str]:
+    return [f"{tap}_4", f"{tap}_6", *[f"{tap}_empty"] * lab.plan.options.untidy]
+
+
 def prepare(lab: Lab, control: Path) -> None:
     lines = [f'include = "{include_file(lab)}"', f'control = "{control}"',
              f"may_drain = {json.dumps(lab.plan.options.warden == 'drains')}"]
     for tap in (each.name for each in lab.plan.taps):
-        lines += [f"[links.{tap}]", f'interface = "{tap}"', f'protocols = ["{tap}_4", "{tap}_6"]',
+        lines += [f"[links.{tap}]", f'interface = "{tap}"',
+                  f"protocols = {json.dumps(sessions(lab, tap))}",
                   'import_where = "true"', 'export_where = "source = RTS_STATIC"']
     _settings_file(lab).write_text("\n".join(lines) + "\n")
     run([*_PROGRAM, _settings_file(lab), "--write"])
@@ -55,11 +60,15 @@ def start(lab: Lab) -> None:
     lab.wait_for(EAST, JOB, socket_file(lab).exists)
 
 
-def take_back(lab: Lab) -> None:
-    """The carrier opens every link that is closed."""
+def send(lab: Lab, how: signal.Signals) -> None:
     if (pid := lab.pid(EAST, JOB)) is None:
         raise LabError("no hook is running")
-    os.kill(pid, signal.SIGUSR1)
+    os.kill(pid, how)
+
+
+def take_back(lab: Lab) -> None:
+    """The carrier opens every link that is closed."""
+    send(lab, signal.SIGUSR1)
 
 
 def changes(lab: Lab) -> list[tuple[int, str, str]]:

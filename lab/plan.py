@@ -83,6 +83,10 @@ class Options:
     # are cut off. Handoffs then resume within 3 s. Off, since it needs `routed`. Turn it on with
     # that. See journal/decisions/warden.md.
     warden: str = ""
+    # With the routers: they keep stale routes, each link has a session that brings none, and the
+    # carrier has shut a static route by hand. Off, since routes then leave a dead link a second
+    # later. Turn it on to test the hook. See journal/decisions/hook-without-configure.md.
+    untidy: bool = False
     bfd_ms: int = 100  # a router gives up a link that has been silent for three times as long
     jitter: bool = True
     # What other people's traffic adds on average to a round trip between a tap and a decoy. Off,

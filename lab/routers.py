@@ -27,6 +27,8 @@ _NUMBERS = {WEST: 1, EAST: 2}
 # looked up and recorded. With the protocol in one hash, the two routers choose independently.
 _BY_ADDRESSES, _WITH_PROTOCOL = 0b011, 0b111
 _CUSTOM_HASH = 3
+# In an untidy lab, a protocol that any `configure` would start again.
+_SHUT = "by_hand"
 
 
 def program(name: str) -> Path:
@@ -59,30 +61,57 @@ def _address(router: Host, link: int, family: int) -> str:
     return f"2001:db8:3:{link:x}::{_NUMBERS[router]}"
 
 
+def _session(lab: Lab, router: Host, name: str, ends: list[str], channel: str) -> str:
+    peer = EAST if router == WEST else WEST
+    bfd = ("graceful; graceful restart on; graceful restart time 1; long lived graceful restart on"
+           if lab.plan.options.untidy else "on")
+    return (f"protocol bgp {name} {{ local {ends[0]} as {65000 + _NUMBERS[router]};"
+            f" neighbor {ends[1]} as {65000 + _NUMBERS[peer]}; bfd {bfd};"
+            f" connect delay time 1; connect retry time 1; error wait time 1, 1; {channel}; }}")
+
+
 def _config(lab: Lab, router: Host, closed: list[str]) -> str:
     peer = EAST if router == WEST else WEST
     lines = [f"router id {_address(router, 0, 4)};", "log stderr all;",
              "protocol device { scan time 1; }",
              f'protocol bfd {{ interface "tap*" {{ interval {lab.plan.options.bfd_ms} ms;'
              " multiplier 3; }; }"]
-    is_hooked = router == EAST and bool(lab.plan.wardens)
+    is_hooked, is_untidy = router == EAST and bool(lab.plan.wardens), lab.plan.options.untidy
     lines += [f'include "{hook.include_file(lab)}";'] * is_hooked
     for family in FAMILIES:
         lines += [f"protocol static {{ ipv{family}; route {PREFIXES[router][family]} blackhole; }}",
-                  f"protocol kernel {{ merge paths on;"
-                  f" ipv{family} {{ export where source = RTS_BGP; }}; }}"]
+                  f"protocol kernel {{ merge paths on; ipv{family}"
+                  f' {{ export where source = RTS_BGP || proto = "{_SHUT}"; }}; }}']
         for link, tap in enumerate(lab.plan.taps):
             policy = ("import none; export none;" if tap.name in closed else
                       f"import filter refract_{tap.name}_import;"
                       f" export filter refract_{tap.name}_export;" if is_hooked else
                       "import all; export where source = RTS_STATIC;")
-            lines.append(
-                f"protocol bgp {tap.name}_{family} {{"
-                f" local {_address(router, link, family)} as {65000 + _NUMBERS[router]};"
-                f" neighbor {_address(peer, link, family)} as {65000 + _NUMBERS[peer]};"
-                " bfd on; connect delay time 1; connect retry time 1; error wait time 1, 1;"
-                f" ipv{family} {{ {policy} }}; }}")
+            lines.append(_session(lab, router, f"{tap.name}_{family}",
+                                  [_address(each, link, family) for each in (router, peer)],
+                                  f"ipv{family} {{ {policy} }}"))
+            if is_untidy and family == 6:
+                policy = "import none; export none;" if router == WEST else policy
+                lines.append(_session(
+                    lab, router, f"{tap.name}_empty",
+                    [f"fe80::{_NUMBERS[router]}", f"fe80::{_NUMBERS[peer]}%{tap.name}"],
+                    f"ipv6 {{ {policy} }}"))
+    if is_untidy and router == EAST:
+        lines.append(f"protocol static {_SHUT} {{ check link on; ipv4;"
+                     f" route {PREFIXES[WEST][4]} via {_address(WEST, 0, 4)}; }}")
     return "\n".join(lines) + "\n"
+
+
+def _load(lab: Lab, router: Host, text: str) -> None:
+    _config_file(lab, router).write_text(text)
+    _ask(lab, router, "configure")
+    if lab.plan.options.untidy and router == EAST:
+        _ask(lab, router, f"disable {_SHUT}")
+
+
+def set_announcing(lab: Lab, tap: Host, does: bool) -> None:
+    """Whether west has routes over that link. Its sessions stay up."""
+    _load(lab, WEST, _config(lab, WEST, [] if does else [tap.name]))
 
 
 def _set_hash(lab: Lab, router: Host, reroutes: int) -> None:
@@ -99,6 +128,8 @@ def _start(lab: Lab, router: Host) -> None:
     for link, tap in enumerate(lab.plan.taps):
         commands += [f"address add {_address(router, link, 4)}/30 dev {tap.name}",
                      f"address add {_address(router, link, 6)}/64 dev {tap.name}"]
+        if lab.plan.options.untidy:
+            commands.append(f"address add fe80::{_NUMBERS[router]}/64 dev {tap.name}")
     sysctls = {"ipv6.conf.all.disable_ipv6": 0, "ipv6.conf.all.keep_addr_on_down": 1,
                "ipv4.conf.all.ignore_routes_with_linkdown": 1,
                "ipv6.conf.all.ignore_routes_with_linkdown": 1}
@@ -143,7 +174,7 @@ def wait_for_links(lab: Lab, taps: list[Host], seconds: float = 60) -> None:
     def is_watched(router: Host) -> bool:
         rows = map(str.split, _ask(lab, router, "show bfd sessions").splitlines())
         up = [row[1] for row in rows if row[2:3] == ["Up"]]
-        return all(up.count(name) == len(FAMILIES) for name in names)
+        return all(up.count(name) == len(hook.sessions(lab, name)) for name in names)
 
     wait_until(lambda: all(names <= used for used in links_in_use(lab))
                and all(map(is_watched, lab.plan.routers)), "routes over the taps", seconds)
@@ -154,7 +185,7 @@ def set_sessions(lab: Lab, tap: Host, are_up: bool) -> None:
     names = f'"{tap.name}_*"'
     _ask(lab, WEST, f"{'enable' if are_up else 'disable'} {names}")
     wait_until(lambda: _ask(lab, EAST, f"show protocols {names}").count("Established")
-               == are_up * len(FAMILIES), f"the sessions over {tap.name}", 60)
+               == are_up * len(hook.sessions(lab, tap.name)), f"the sessions over {tap.name}", 60)
 
 
 def obey(lab: Lab, conditions: Conditions) -> None:
@@ -163,10 +194,7 @@ def obey(lab: Lab, conditions: Conditions) -> None:
         _set_hash(lab, router, conditions.reroutes)
     file, text = _config_file(lab, EAST), _config(lab, EAST, conditions.avoided)
     if text != file.read_text():
-        # The hook may have BIRD read it at any time.
-        file.with_suffix(".new").write_text(text)
-        file.with_suffix(".new").replace(file)
-        _ask(lab, EAST, "configure")
+        _load(lab, EAST, text)
         wait_until(lambda: not any(used & {*conditions.avoided} for used in links_in_use(lab)),
                    "routes to leave the taps")
 

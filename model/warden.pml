@@ -8,7 +8,8 @@
 #define may_close(t) \
   (may_yet_claim && (is_spare((t + 1) % TAPS) || is_spare((t + 2) % TAPS) || !with(SPARE)))
 #define stands_in(t) \
-  (warden[t] == STANDING_IN || (warden[t] == RECALLING && !with(STOP_FIRST)) || has_word[t])
+  (warden[t] == STANDING_IN || warden[t] == STALLED || has_word[t] || \
+   (warden[t] == RECALLING && !with(STOP_FIRST)) || (warden[t] == LAPSED && !with(FRESH_PROOF)))
 
 /* The tap keeps its entries, but holds back as if wiped until it has caught up. */
 inline recall(t) {
@@ -87,6 +88,23 @@ end:
       :: route = t
       :: skip
       fi
+    }
+  :: d_step { warden[t] == STANDING_IN && may_yet_claim -> warden[t] = STALLED }
+  :: d_step { warden[t] == STALLED -> warden[t] = LAPSED }
+  :: atomic {
+      /* The carrier takes the link back, and the warden does not hear of it. */
+      held[t] && (warden[t] == LAPSED || (warden[t] == STALLED && !with(WAITS_OUT))) ->
+      held[t] = false;
+      exposed[t] = stood_in[t];
+      if
+      :: route = t
+      :: skip
+      fi
+    }
+  :: d_step {
+      /* The hook is heard again, or has restarted. */
+      warden[t] == LAPSED ->
+      warden[t] = (held[t] || !with(FRESH_VIEW) -> STANDING_IN : TAKEN_BACK)
     }
   :: d_step { warden[t] == TAKEN_BACK -> recall(t); warden[t] = IN_USE; doubted[t] = false }
   od

@@ -1,6 +1,6 @@
 /* The safeguards of the warden: see docs/design/lost-taps.md. They are in the model only with -DWARDEN. */
 
-#define STAYS_CLOSED 300 /* a closed link does not come back by itself, by repair or restart */
+#define STAYS_CLOSED 300 /* a closed link does not come back by itself, by repair, restart or another route */
 #define CONFIRMED 301    /* the warden answers only once the router has confirmed the closing */
 #define IN_ORDER 302     /* no earlier order to open can take effect after that */
 #define EACH_FLOW 303    /* it answers each watch; no relay keeps its word for later flows */
@@ -15,6 +15,9 @@
 #define OWNS_UP 312      /* and calls that link taken back, not open, until its tap is recalled */
 #define NOT_HIDDEN 313   /* clause: until then it is untapped for the flows that its tap missed */
 #define TOLD_FIRST 314   /* it answers only once the relays, which vouch in its place, doubt the tap */
+#define FRESH_PROOF 315  /* it answers only while the hook's last `closed` is fresh */
+#define WAITS_OUT 316    /* a hook that is not heard to hang up opens the link only after that */
+#define FRESH_VIEW 317   /* the hook says `closed` of what it sees, not of what it remembers */
 
 #include "switch.pml"
 
@@ -24,6 +27,8 @@
 #define STANDING_IN 2
 #define RECALLING 3
 #define TAKEN_BACK 4
+#define STALLED 5 /* it stands in, and hears nothing from the hook */
+#define LAPSED 6  /* and the last answer has grown old */
 
 #ifdef WARDEN
 

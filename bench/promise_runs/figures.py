@@ -193,6 +193,8 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
                        counts["streams_outlived_a_cut"], at_least=1)]
     if part == ROUTED:
         return _beside_no_warden(counts)
+    if part == "untidy":
+        return [Figure(f"{part}: links closed", counts["links_closed"], at_least=1)]
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]

@@ -228,6 +228,7 @@ PARTS = {
     "lasting": Part(_lasting, 100, Options(
         taps=4, relays=3, routes="split", lasting=True,
         decoys=("desktop", "chat", "dashboard", "radio", "drop", "postgres"))),
+    "untidy": Part(_routed, 160, replace(_ROUTED, warden="drains", untidy=True)),
 }
 _SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
             "stalls", "pages_before_dip", "pages_after_dip",
@@ -245,14 +246,14 @@ def _lateness(lab: Lab) -> dict[str, list[float]]:
 
 
 def run(name: str, seed: int, narrow: int, clients: int, seconds: float | None) -> Run:
-    """The `narrow` users come on top of the `clients`. A warden's part runs again with none."""
+    """The `narrow` users come on top of the `clients`. `routed` runs again with no warden."""
     part = PARTS[name]
     narrow *= not part.options.routed
     options = replace(part.options, seed=seed, clients=clients + narrow, narrow=narrow)
     with session.running(f"{name}{seed}", options) as lab:
         verdict = part.play(lab, seconds or part.seconds)
         lateness = _lateness(lab)
-    if options.warden:
+    if name == ROUTED:
         with session.running(f"{name}{seed}-without", replace(options, warden="")) as lab:
             without = part.play(lab, seconds or part.seconds).counts
         verdict.counts.update({f"without_{what}": count for what, count in without.items()})

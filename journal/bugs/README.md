@@ -903,6 +903,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5004: a hung relay's kernel delivered a request after its error (fixed)](fixed/5004-a-hung-relay-delivers-after-the-error.md)
 - [Bug 5005: in a one-way outage, a request was done after its error (fixed)](fixed/5005-a-request-was-done-after-its-error-in-a-one-way-outage.md)
 - [Bug 5100: the hook kept a working link closed while the carrier had no other way (fixed)](fixed/5100-a-working-link-stayed-closed.md)
+- [Bug 5101: with its warden dead, a station was worse off than with none (fixed)](fixed/5101-a-dead-warden-left-no-witness.md)
 - [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
 - [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)
 - [Bug 5106: a session with no routes kept the warden from closing any link (fixed)](fixed/5106-a-session-without-routes-disarmed-the-warden.md)

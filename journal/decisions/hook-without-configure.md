@@ -34,3 +34,13 @@ A fresh view is not enough against other routes, since a dead link shows none, a
 ## The second
 
 The warden counts an answer from when it asked, so no delay on the way lengthens it. That alone would leave a second in which it answers for an open link. So the hook waits that second out, unless an order on a new connection shows that the warden has let go. The warden connects again at once, so the usual wait is a few milliseconds.
+
+## A full table
+
+With a million routes in the kernel and 5,000 over each link, the kernel needs 0.2 s to list those of one interface. The first version did that for every answer: `status` took 0.27 s, and 1.6 s at worst, on busy cores. That outlives the answer's second.
+So an empty list now stands until the kernel announces a route over that interface, a next-hop object, or a loss of announcements. `status` then took 4 ms, and 17 at worst. BIRD's own tables were small in that trial.
+
+## The checks
+
+The model has a hook that stalls, and three more safeguards: a fresh proof, the hook's wait, and a fresh view. The simulator has the fault `stall-hook`, and stories for a hook that is out of date, impatient, or blind to other routes.
+The promise check's part `untidy` has stale routes, an empty session, and a route that the carrier has shut by hand.

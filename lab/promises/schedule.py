@@ -12,7 +12,7 @@ from typing import Callable
 
 from lab import faults, hook, routers, station
 from lab.backplane import KIND_OFFSET, Kind
-from lab.plan import EAST, WARDEN, Host, Plan
+from lab.plan import EAST, WARDEN, WEST, Host, Plan
 from lab.runtime import Lab, end_process, in_parallel
 from lab.wiring import BACKPLANE
 
@@ -48,6 +48,9 @@ _ROUTED = {"power-off": ("wipe", 2, (2, 10)), "hang": ("wipe", 2, (2, 10)),
            "warden-kill": ("warden", 1.5, (0.02, 3)), "warden-pause": ("warden", 1, (0.02, 3)),
            "warden-cut": ("warden", 1, (0.02, 3)), "hook-kill": ("warden", 1, (0.02, 1)),
            "take-back": ("warden", 1, (0, 0))}
+# A router's restart would start what the carrier has shut by hand.
+_UNTIDY = {how: each for how, each in _ROUTED.items() if how != "router-kill"} | {
+    "hook-pause": ("warden", 2, (0.5, 4)), "withdraw": ("router", 1, (1, 6))}
 _REPAIRS: dict[str, Callable[[Lab, Host], None]] = {
     "power-off": faults.power_on, "hang": faults.power_on, "cut": faults.heal, "slow": faults.heal,
     "kill": station.launch, "pause": faults.resume}
@@ -227,11 +230,13 @@ def among_routers(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     """They overlap. A lab with no warden gets the same ones, but for the warden's own."""
     dice, schedule = random.Random(seed), []
     rested: dict[str, float] = {}
+    table = _UNTIDY if plan.options.untidy else _ROUTED
     for index in range(int(seconds / _ROUTED_GAP_SECONDS)):
         at = (index + dice.random()) * _ROUTED_GAP_SECONDS
-        how = dice.choices(list(_ROUTED), [weight for _, weight, _ in _ROUTED.values()])[0]
-        kind, _, span = _ROUTED[how]
-        hosts = {"kill": plan.relays, "router": plan.routers, "warden": [WARDEN]}
+        how = dice.choices(list(table), [weight for _, weight, _ in table.values()])[0]
+        kind, _, span = table[how]
+        hosts = {"kill": plan.relays, "warden": [WARDEN],
+                 "router": [WEST] if how == "withdraw" else plan.routers}
         host, lasts = dice.choice(hosts.get(kind, plan.taps)).name, dice.uniform(*span)
         if rested.get(host, 0) <= at:
             schedule.append(Fault(at, kind, host, lasts, how=how))
@@ -247,6 +252,14 @@ def _inflict_among_routers(lab: Lab, host: Host, how: str, seconds: float) -> No
         lab.stop(EAST, hook.JOB, signal.SIGKILL)
         time.sleep(seconds)
         hook.start(lab)
+    elif how == "hook-pause":
+        hook.send(lab, signal.SIGSTOP)
+        time.sleep(seconds)
+        hook.send(lab, signal.SIGCONT)
+    elif how == "withdraw":
+        routers.set_announcing(lab, lab.plan.taps[-1], False)
+        time.sleep(seconds)
+        routers.set_announcing(lab, lab.plan.taps[-1], True)
     elif how == "router-kill":
         lab.stop(host, routers.JOB, signal.SIGKILL)
         time.sleep(seconds)
