@@ -175,7 +175,8 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
     return;
   }
   using enum backplane::Tagged::Home;
-  const bool is_home = verdict.home.relay == relay->id.node;
+  const bool is_home =
+      verdict.home.relay == relay->id.node && verdict.home.shard == relay->id.shard;
   backplane::Tagged tagged{.flow = hello.flow,
                            .syn = hello.syn,
                            .from_token = static_cast<uint8_t>(from_token),

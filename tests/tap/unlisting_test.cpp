@@ -3,6 +3,7 @@
 
 #include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
+#include "wire/absence.hpp"
 #include "wire/error.hpp"
 
 namespace refract::tap::test {
@@ -110,10 +111,11 @@ TEST_F(LoneTap, ShardsThatEndedLongAgoDoNotDelayMoreClients) {
 
 // The relay's kernel accepts for the shard that is left.
 TEST_F(LoneTap, TheUsersOfAShardThatARestartLeftOutAreToldThatItIsGone) {
-  lower_shards();
-  fleet.taps[0].clients = {};
-  run(kLongLinger + 1s);
+  relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, 5, 2);
   reload();
+  relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, 7);
+  relays[kFirstRelay]->list(fleet.taps, fleet);
+  run(kRelayGone + 1s);
   taps[1]->handle_probe_answer(kFirstRelay, true, now, 1ms);
   run(kPingInterval);
   say_hello(tag({kFirstRelay, 1}));
