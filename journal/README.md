@@ -184,6 +184,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Real networks, programs and hosts](decisions/real-networks.md)
 - [The scheduler: wait against cover](decisions/scheduler.md)
 - [A browser's spare connections wait for the first](decisions/spare-dials.md)
+- [The safe browser gets a desktop of its own](decisions/the-safe-browsers-desktop.md)
 - [The tunnel's thresholds and corner cases](decisions/tunnel-corner-cases.md)
 - [Each end of a tunnel says what it knows](decisions/tunnel-says-what-it-knows.md)
 - [Reliability without timers](decisions/tunnel.md)

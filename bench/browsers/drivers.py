@@ -59,7 +59,8 @@ async def _started(lab: Lab, host: Host, home: Path,
         *lab.command(host, ["sh", "-c", 'exec "$@" 3<&0 4>&1 </dev/null >"$0" 2>&1',
                             lab.log(host, "browser"), *argv]),
         stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE, limit=_LONGEST_MESSAGE,
-        env={**os.environ, **dict.fromkeys(("HOME", "XDG_DATA_HOME", "TMPDIR"), str(home)),
+        env={**os.environ, **dict.fromkeys(("HOME", "XDG_DATA_HOME", "XDG_RUNTIME_DIR", "TMPDIR"),
+                                           str(home)),
              "MOZ_REMOTE_SETTINGS_DEVTOOLS": "1"},
         start_new_session=True)
     try:

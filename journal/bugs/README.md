@@ -154,6 +154,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 - [Bug 6100: a firewall that drops at the relay's device ends a stream in 8 s (open)](open/6100-a-drop-at-the-device-ends-a-stream-in-seconds.md)
+- [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
 
 ## Fixed
 
@@ -907,12 +908,15 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
 - [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)
 - [Bug 5106: a session with no routes kept the warden from closing any link (fixed)](fixed/5106-a-session-without-routes-disarmed-the-warden.md)
+- [Bug 5200: closing the browser undid "Erase everything"](fixed/5200-closing-the-browser-undid-the-wipe.md)
 - [Bug 5201: the client deleted the user's own files](fixed/5201-the-client-deleted-the-users-files.md)
 - [Bug 5203: the device gave UDP answers the wrong source](fixed/5203-udp-answers-had-the-wrong-source.md)
 - [Bug 5204: a program could crash if it exited while its client ran](fixed/5204-an-exit-with-a-running-client-crashed.md)
 - [Bug 5207: a `chdir` moved the state, and renewed the cap](fixed/5207-a-chdir-moved-the-state.md)
 - [Bug 5208: a stop was blamed on the daily cap (fixed)](fixed/5208-a-stop-was-blamed-on-the-cap.md)
+- [Bug 5209: visited names stayed in the desktop's log](fixed/5209-visited-names-stayed-in-the-desktops-log.md)
 - [Bug 5210: a lowered cap left destinations waiting (fixed)](fixed/5210-a-lowered-cap-left-destinations-waiting.md)
+- [Bug 5212: `refract-browser --keep-profile` alone was refused](fixed/5212-keep-profile-alone-was-refused.md)
 - [Bug 5300: draining a group's only tap, as told, let decoys be heard](fixed/5300-draining-the-only-tap.md)
 - [Bug 5301: `drain` passed a tap that carried only the way back](fixed/5301-drain-passed-the-way-back.md)
 - [Bug 5302: `roll --routes` put routes back on a tap that the operator had drained](fixed/5302-routes-onto-a-drained-tap.md)
@@ -932,6 +936,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)
 - [Bug 5703: the hook could not serve taps whose names have capitals (fixed)](fixed/5703-the-hook-could-not-serve-taps-with-capitals.md)
 - [Bug 5704: a warden was ready though its hook could not reach BIRD (fixed)](fixed/5704-ready-though-the-hook-could-not-reach-bird.md)
+- [Bug 5850: a download that was opened went around the proxy](fixed/5850-an-opened-download-went-around-the-proxy.md)
+- [Bug 5851: a site's shortcut had no proxy, and the launcher then joined it](fixed/5851-a-sites-shortcut-had-no-proxy.md)
+- [Bug 5852: Firefox wrote each download's address to the disk](fixed/5852-firefox-wrote-downloads-addresses-to-the-disk.md)
+- [Bug 5853: a mail program kept the closed browser's history](fixed/5853-a-mail-program-kept-the-history.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
 - [Bug 6048: an opt-out and one more bundle made clients exit (fixed)](fixed/6048-an-opt-out-and-a-second-bundle-ended-clients.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)

@@ -1,5 +1,6 @@
 """Windows' refract-browser gives a browser what Linux's does. run.sh runs this, under Wine."""
 
+import json
 import os
 import signal
 import subprocess
@@ -67,8 +68,9 @@ def test_both_launchers_give_the_same(folder, browser):
         assert but_for_the_profile(on_windows) == but_for_the_profile(on_linux)
         assert on_windows[0] == "socks5h://127.0.0.1:9"
     assert launcher.returncode == 0
-    assert (profiles() / browser / SETTINGS[browser]).read_text() == \
-        (folder / "refract" / browser / SETTINGS[browser]).read_text()
+    read = json.loads if browser == "chromium" else str
+    assert read((profiles() / browser / SETTINGS[browser]).read_text()) == \
+        read((folder / "refract" / browser / SETTINGS[browser]).read_text())
 
 
 def test_a_double_click_gives_a_profile_that_lasts_as_long_as_the_browser(folder):
@@ -88,6 +90,23 @@ def test_what_a_killed_launcher_has_left_goes_at_the_next_start(folder):
     wait_until(lambda: not (left / "lock").exists(), "Wine to notice", 120)
     with browsing(folder):
         assert not left.exists()
+
+
+@pytest.mark.parametrize("words", [[], ["--keep-profile"]])
+def test_a_wipe_ends_the_browser(folder, words):
+    address = profiles().with_name("refract") / "page/address"
+    with browsing(folder, *words) as (launcher, _), \
+            subprocess.Popen([fleet.CLIENT, "--page"], stdin=subprocess.DEVNULL) as client:
+        try:
+            wait_until(address.exists, "the page", 120)
+            url = address.read_text()
+            assert json.loads(run(["curl", "-fsS", url + "wipe", "-d", "{}", "-H",
+                                   f"Origin: {url.rsplit('/', 2)[0]}"])) == \
+                {"status": {"state": "wiped"}}
+            assert client.wait(120) == 0 and launcher.wait(120) == 0
+        finally:
+            client.kill()
+    assert not profiles().exists()
 
 
 @pytest.mark.parametrize("words, cause", [(["lynx"], "firefox or chromium"),

@@ -489,6 +489,7 @@ def test_a_bundle_may_be_pasted(lab: Lab, tmp_path: Path) -> None:
         assert done.returncode == 1 and cause in done.stderr, done.stderr
 
 
+BROWSER_SETTINGS = (ROOT / "packaging/browser-settings.txt").read_text().replace("$PORT", "1080")
 LEAKY_PAGE = """<link rel="dns-prefetch" href="//site1.blocked.example"><script>
 const peer = new RTCPeerConnection({iceServers: [{urls: "stun:ORIGIN:8478"}]});
 peer.createDataChannel("");
@@ -507,8 +508,7 @@ new WebTransport("https://ORIGIN:8443/").ready.catch(() => {});
 
 def test_the_documented_browser_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -> None:
     """Counts every packet toward the origin, which also serves its names, and every datagram."""
-    manual = (ROOT / "docs/reference/client.md").read_text()
-    documented = re.findall(r"^ +(--.*?)(?: \\)?$", manual.replace('"', ""), re.M)
+    documented = re.findall(r"^--.*", BROWSER_SETTINGS, re.M)
     page = tmp_path / "page.html"
     page.write_text(LEAKY_PAGE.replace("ORIGIN", lab.plan.origin.ipv4))
     lab.output("client0", ["nft", "-f", "-"], """table inet watch { counter datagrams { }
@@ -534,8 +534,7 @@ def test_the_documented_browser_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -
 
 
 def test_the_documented_firefox_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -> None:
-    manual = (ROOT / "docs/reference/client.md").read_text()
-    documented = re.findall(r"^user_pref\(.*", manual, re.M)
+    documented = re.findall(r"^user_pref\(.*", BROWSER_SETTINGS, re.M)
     page = tmp_path / "page.html"
     page.write_text(LEAKY_PAGE.replace("ORIGIN", lab.plan.origin.ipv4).replace(
         "https://blocked.example/bytes/200000/slow", f"http://blocked.example:{PORT + 3}/page.js"))

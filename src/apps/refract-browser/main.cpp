@@ -9,6 +9,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "apps/refract-browser/process.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
@@ -41,9 +43,27 @@ void write_settings(const io::Path& file, std::string_view section, int port) {
   io::write_file(file, absl::StrJoin(settings(section, port), "\n") + '\n');
 }
 
+// So that the profile is safe even if it is opened without the flags.
+void add_fixed_preferences(const io::Path& file, int port) {
+  using nlohmann::json;
+  json stored = json::parse(exists(file) ? io::read_file(file) : "", nullptr, false);
+  if (!stored.is_object()) {
+    stored = json::object();
+  }
+  stored.update(
+      json::parse('{' + absl::StrJoin(settings("chromium fixed preferences", port), "\n") + '}'));
+  io::write_file(file, stored.dump());
+}
+
 Words prepare_chromium(const io::Path& profile, int port, const Words& given) {
   if (const io::Path file = profile / "Default" / "Preferences"; !exists(file)) {
     write_settings(file, "chromium preferences", port);
+  }
+  add_fixed_preferences(profile / "Local State", port);
+  for (const auto& entry : std::filesystem::directory_iterator(profile)) {
+    if (const io::Path file = entry.path() / "Preferences"; exists(file)) {
+      add_fixed_preferences(file, port);
+    }
   }
   Words words{"--user-data-dir=" + profile.string(), "--no-first-run"};
   std::ranges::copy(settings("chromium flags", port), std::back_inserter(words));

@@ -70,14 +70,17 @@ void run_to_the_end(const io::Path& program, const std::vector<std::string>& arg
   }
   SetConsoleCtrlHandler(end_browser, TRUE);
   ResumeThread(process.hThread);
-  WaitForSingleObject(process.hProcess, INFINITE);
   CloseHandle(process.hThread);
   CloseHandle(process.hProcess);
   // Windows does not promise to deliver a job's notice that it is empty.
   constexpr DWORD kLookMilliseconds = 200;
+  HANDLE erasing = CreateEventA(nullptr, TRUE, FALSE, kErasingEvent);
   while (has_processes()) {
-    Sleep(kLookMilliseconds);
+    if (WaitForSingleObject(erasing, kLookMilliseconds) == WAIT_OBJECT_0) {
+      TerminateJobObject(job, 1);
+    }
   }
+  CloseHandle(erasing);
 }
 
 }  // namespace refract

@@ -1,7 +1,6 @@
 #include "apps/refract-client/page/controls.hpp"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "apps/refract-client/console.hpp"
 #include "apps/refract-client/page/desktop.hpp"
@@ -205,11 +204,7 @@ void Controls::wipe() {
   disconnect();
   io::StateFolder(state()).wipe();
   pinned_.reset();
-  for (const io::Path& profile : kept_browser_profiles()) {
-    remove_all(profile);
-    // If it is empty.
-    rmdir(profile.parent_path().string().c_str());
-  }
+  erase_safe_browsers();
   claim_.wipe();
   ending_ = "wiped";
 }

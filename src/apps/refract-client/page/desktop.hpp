@@ -19,8 +19,9 @@ void show_in_browser(const std::string& url);
 // no browser, or cannot be started itself.
 void start_safe_browser(uint16_t proxy_port, std::function<void()> failed);
 
-// Where refract-browser keeps the profiles that last.
-std::vector<io::Path> kept_browser_profiles();
+// Deletes refract-browser's profiles. It first ends the browsers that have them open, which would
+// write their history again. Throws if one is left.
+void erase_safe_browsers();
 
 // Whether the socket on this machine with these ends is this user's.
 bool is_own_account(const Endpoint& local, const Endpoint& remote);

@@ -1,6 +1,7 @@
 #include "apps/refract-client/page/page.hpp"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <asio/signal_set.hpp>
 
@@ -98,6 +99,10 @@ bool is_needed(const Arguments& arguments, bool has_arguments) {
 }
 
 void run(Arguments arguments) {
+  // A desktop would keep these lines in its log, where no wipe reaches the publisher and the times.
+  if (has_desktop() && isatty(STDERR_FILENO) == 0) {
+    spdlog::set_level(spdlog::level::off);
+  }
   Claim claim(state_of(arguments));
   if (!claim.is_held()) {
     spdlog::info("the client runs already, and its page is at {}", claim.published());

@@ -1,5 +1,6 @@
 #include "apps/refract-client/page/desktop.hpp"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -21,7 +22,7 @@ std::string variable(const char* name) {
 }
 
 // In a session of its own, with none of our sockets. Not by posix_spawn(), which cannot close them
-// all in musl.
+// all in musl. Its output is dropped, since a browser's names sites.
 void start(std::vector<std::string> words, std::function<void(int status)> ended) {
   std::vector<char*> argv;
   std::ranges::transform(words, std::back_inserter(argv), [](auto& word) { return word.data(); });
@@ -30,6 +31,9 @@ void start(std::vector<std::string> words, std::function<void(int status)> ended
   if (child == 0) {
     setsid();
     std::signal(SIGPIPE, SIG_DFL);
+    const int nowhere = open("/dev/null", O_WRONLY);
+    dup2(nowhere, STDOUT_FILENO);
+    dup2(nowhere, STDERR_FILENO);
     syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, 0);
     execvp(argv[0], argv.data());
     _exit(kCannotStart);
@@ -56,12 +60,6 @@ void start_safe_browser(uint16_t proxy_port, std::function<void()> failed) {
             failed();
           }
         });
-}
-
-std::vector<io::Path> kept_browser_profiles() {
-  const std::string data = variable("XDG_DATA_HOME");
-  const io::Path folder = data.empty() ? variable("HOME") + "/.local/share" : data;
-  return {folder / "refract/chromium", folder / "refract/firefox"};
 }
 
 // Any account can read the page's address in a browser's command line.

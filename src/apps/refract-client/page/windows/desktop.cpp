@@ -6,6 +6,8 @@
 
 #include <thread>
 
+#include "apps/refract-browser/process.hpp"
+#include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 
 namespace refract::page {
@@ -44,9 +46,25 @@ void start_safe_browser(uint16_t proxy_port, std::function<void()> failed) {
   }).detach();
 }
 
-std::vector<io::Path> kept_browser_profiles() {
+void erase_safe_browsers() {
   const auto home = io::os::state_home();
-  return home ? std::vector{*home / "refract-browser"} : std::vector<io::Path>();
+  if (!home) {
+    return;
+  }
+  // Windows deletes no file that a browser has open.
+  const io::Path folder = *home / "refract-browser";
+  HANDLE erasing = CreateEventA(nullptr, TRUE, FALSE, kErasingEvent);
+  SetEvent(erasing);
+  std::error_code error;
+  const Instant deadline = io::now() + 30s;
+  while (remove_all(folder, error), error && io::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+  }
+  CloseHandle(erasing);
+  if (error) {
+    throw Error("cannot delete {}: {}. Close the safe browser, and erase again", folder.string(),
+                error.message());
+  }
 }
 
 // Here no other account can read a command line or the state folder, so the secret is enough.
