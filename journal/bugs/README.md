@@ -942,4 +942,5 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5853: a mail program kept the closed browser's history](fixed/5853-a-mail-program-kept-the-history.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
 - [Bug 6048: an opt-out and one more bundle made clients exit (fixed)](fixed/6048-an-opt-out-and-a-second-bundle-ended-clients.md)
+- [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)

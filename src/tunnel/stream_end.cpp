@@ -37,7 +37,7 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
       !std::exchange(closed_, true)) {
     connection.close();
   }
-  if (receiving_ == Receiving::kFinUnderWay && sending_ == Sending::kDelivered) {
+  if (!ending && owes_only_its_end(parts)) {
     tunnel.announce_close(id);
   }
   if (!ending && connection.broken()) {
@@ -90,8 +90,8 @@ void StreamEnd::observe(const Parts& parts) {
     report_if(is_clean && !awaits_reader(parts), Receiving::kAllTaken);
     report_if(receiving_ == Receiving::kFinUnderWay && !connection.is_fin_under_way(),
               Receiving::kFinTaken);
-    if (receiving_ == Receiving::kDone && sending_ == Sending::kOpen &&
-        tunnel.program_has_gone(id) && connection.backlog() == 0) {
+    if (has_all_bytes(receiving_) && sending_ == Sending::kOpen && tunnel.program_has_gone(id) &&
+        connection.backlog() == 0) {
       tunnel.seal(id);
       report(Sending::kAllRead, parts);
     }
@@ -103,7 +103,7 @@ std::optional<Ending> StreamEnd::outcome(const Parts& parts) {
   bool is_over = false;
   if (sending_ == Sending::kBroken) {
     // The bytes before its error may have no room yet. Their reader's end decides how long to wait.
-    is_over = receiving_ >= Receiving::kFailing || !connection.readable();
+    is_over = receiving_ >= Receiving::kFailing || !connection.readable() || tunnel.finished(id);
     if (!is_over) {
       tunnel.announce_failure(id);
     }
@@ -124,6 +124,14 @@ bool StreamEnd::is_complete(const Parts& parts) const {
   return sending_ == Sending::kDelivered && has_fin(receiving_) &&
          (parts.tunnel.role() == Role::kClient || has_all_bytes(receiving_) ||
           parts.tunnel.program_has_gone(parts.id));
+}
+
+// No byte will move any more. The FIN or the reset may take an outage to arrive.
+bool StreamEnd::owes_only_its_end(const Parts& parts) const {
+  auto& [tunnel, id, connection, lost, now] = parts;
+  return receiving_ == Receiving::kCut
+             ? tunnel.failing(id) && tunnel.ending(id) && connection.undelivered() == 0
+             : receiving_ == Receiving::kFinUnderWay && sending_ == Sending::kDelivered;
 }
 
 bool StreamEnd::has_lost_nothing(const Parts& parts) const {

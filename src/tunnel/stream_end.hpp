@@ -56,6 +56,7 @@ class StreamEnd {
   [[nodiscard]] std::optional<Ending> outcome(const Parts& parts);
 
   [[nodiscard]] bool is_complete(const Parts& parts) const;
+  [[nodiscard]] bool owes_only_its_end(const Parts& parts) const;
   [[nodiscard]] bool has_lost_nothing(const Parts& parts) const;
   void count_patience(const Parts& parts);
   bool is_error_due(const Parts& parts);

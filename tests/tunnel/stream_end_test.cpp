@@ -19,6 +19,8 @@ struct Outsider final : Connection {
   [[nodiscard]] bool ended() const override { return saw_fin; }
   [[nodiscard]] bool broken() const override { return sent_reset; }
   [[nodiscard]] size_t undelivered() const override { return queued; }
+  [[nodiscard]] bool is_fin_under_way() const override { return is_silent; }
+  bool would_hear_reset() override { return !is_silent; }
   [[nodiscard]] size_t backlog() const override { return shut_behind.value_or(unread); }
   [[nodiscard]] Insight insight() const override { return inside; }
 
@@ -52,6 +54,7 @@ struct Outsider final : Connection {
   size_t got = 0;
   // It is on this machine, unless a test clears this.
   Insight inside{.unread = 0};
+  bool is_silent = false;
   bool sent_fin = false;
   bool saw_fin = false;
   bool sent_reset = false;
@@ -298,6 +301,19 @@ TEST_P(StreamEndTest, BytesThatCrossTheNewsOfItsGoingAreAnError) {
   EXPECT_TRUE(settled());
 }
 
+TEST_P(StreamEndTest, AReaderThatWritesAndResetsJustAfterThatNewsHoldsNoStream) {
+  from_.sent_fin = true;
+  run(1s);
+  from_.sent_reset = true;
+  while (!reader_.tunnel.finished(reader_.id)) {
+    run(100ms);
+  }
+  to_.unread = 10;
+  to_.sent_reset = true;
+  run(1s);
+  EXPECT_TRUE(settled());
+}
+
 TEST_P(StreamEndTest, ALostTunnelResetsNoReaderOfAWholeStreamWhoHasSentNothing) {
   from_.unread = kLittle;
   from_.sent_fin = true;
@@ -500,6 +516,34 @@ TEST_P(StreamEndTest, NoByteFollowsThoseThatWereDroppedAfterACut) {
   run(10s);
   EXPECT_EQ(to_.got, before_the_gap);
   EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
+// A client pays for cover for as long as it has a stream.
+struct SilentSite : StreamEndTest {
+  SilentSite() { to_.is_silent = true; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Upward, SilentSite, testing::Values(Role::kClient));
+
+TEST_P(SilentSite, IsOwedItsFinByTheRelayAloneOnceItsProgramHasGone) {
+  from_.sent_fin = from_.sent_reset = true;
+  run(2s);
+  EXPECT_TRUE(pair_.client->settled());
+  EXPECT_EQ(relay_.ending, std::nullopt);
+  to_.is_silent = false;
+  run(1s);
+  EXPECT_TRUE(to_.got_fin && to_.closed && settled());
+}
+
+TEST_P(SilentSite, AndSoIsItsReset) {
+  from_.sent_reset = true;
+  run(2s);
+  EXPECT_TRUE(pair_.client->settled());
+  EXPECT_EQ(relay_.ending, std::nullopt);
+  to_.is_silent = false;
+  run(1s);
+  EXPECT_EQ(relay_.ending, Ending::kReset);
+  EXPECT_TRUE(!to_.closed && settled());
 }
 
 // A program that plays a stream, and writes a line a second.

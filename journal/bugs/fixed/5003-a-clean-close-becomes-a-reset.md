@@ -16,4 +16,4 @@ SOCKS, `http://`, the device and the library all end their streams through `Prox
 **Cost.** A reset that a program itself sends behind its FIN no longer reaches a destination that only reads, since it looks the same.
 If only one end has the fix, a stream whose closer is at that end stays open until the other side writes or closes.
 
-**Tests.** `StreamEndTest.OneThatFinishedAndWentLeavesItsReaderACleanEnd` and the four that follow it. In the lab, `test_a_stream_goes_with_its_program_and_leaves_its_destination_no_error` and its mirror image.
+**Tests.** `StreamEndTest.OneThatFinishedAndWentLeavesItsReaderACleanEnd` and those that follow it. In the lab, `test_a_stream_goes_with_its_program_and_leaves_its_destination_no_error` and its mirror image.
