@@ -186,6 +186,13 @@ void World::lose_network(Duration span, bool route_is_gone) {
   route_is_gone_ = route_is_gone;
 }
 
+void World::fade_uplink(Duration span) {
+  for (const auto& [socket, far] : far_ends_) {
+    far->up->frozen = true;
+  }
+  fades_until_ = now() + span;
+}
+
 void World::reset_flows() {
   for (const auto& [socket, far] : std::exchange(far_ends_, {})) {
     far->orphan();
@@ -231,6 +238,7 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
   }
   ++sites[site].flows;
   const auto far = far_ends_[socket] = std::make_shared<FarEnd>(*this, site, decoy.address);
+  far->up->frozen = now() < fades_until_;
   far->down->policed_rate = sites[site].policed_rate;
   const auto with_far = [this, socket](auto action) {
     if (const auto found = far_ends_.find(socket); found != far_ends_.end()) {

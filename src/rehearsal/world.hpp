@@ -87,6 +87,9 @@ class World : private Host {
   // The user's own link carries nothing for `span`. Flows under way are lost. New ones fail at once
   // if the route is gone too, and otherwise get no answer.
   void lose_network(Duration span, bool route_is_gone);
+  // For `span` the user's uplink carries only bare packets. Flows that are open meanwhile can send
+  // nothing more.
+  void fade_uplink(Duration span);
   // The censor resets every flow, after which its socket takes nothing.
   void reset_flows();
   // As a relay does after two TCP timeouts. The flows recover, and their visits play on.
@@ -199,6 +202,7 @@ class World : private Host {
   Instant away_until_{};
   bool was_killed_ = false;
   Instant offline_until_{};
+  Instant fades_until_{};
   bool route_is_gone_ = false;
   std::map<uint64_t, std::shared_ptr<tunnel::Tunnel>> tunnels_;
   // Those that a full fleet has made, only to say that another is gone.

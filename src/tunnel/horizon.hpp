@@ -16,9 +16,14 @@ class Horizon {
     breaks_.insert(std::ranges::upper_bound(breaks_, end), end);
     breaks_.resize(std::min(breaks_.size(), kRemembered));
   }
-  void reached(uint64_t end) {
+  // True if that is as far as some flow broke.
+  bool reached(uint64_t end) {
+    const size_t before = breaks_.size();
     breaks_.erase(breaks_.begin(), std::ranges::upper_bound(breaks_, end));
+    return breaks_.size() < before;
   }
+  // From now on it takes one more break.
+  void doubt() { breaks_.resize(std::min(breaks_.size(), kEvidence - 1)); }
 
   // Several flows have broken by this offset, and none has got so far since.
   [[nodiscard]] uint64_t limit() const {

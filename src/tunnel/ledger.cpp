@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMaxFramesPerFlow = 4096;
 constexpr uint8_t kAckRepeats = 4;
 constexpr Duration kExpiryInterval = 100ms;
+// The peer can send fewer bytes again in whatever room there is.
+constexpr uint64_t kManyBytes = 16 << 10;
+constexpr uint8_t kMostDoublings = 4;
 
 }  // namespace
 
@@ -44,7 +47,7 @@ void Ledger::Flow::expire(Instant now, Sink lost) {
     }
   }
   pass(expired);
-  while (is_due(0, kMemory)) {
+  while (is_due(0, memory)) {
     pop();
   }
 }
@@ -77,7 +80,7 @@ Ledger::Flow* Ledger::add_flow(FlowId id, Sink lost) {
 }
 
 void Ledger::forget(const Flow& flow) {
-  std::erase_if(owed_acks_, [&](const OwedAck& ack) { return ack.flow == flow.id; });
+  std::erase_if(owed_acks_, [&](const OwedAck& ack) { return ack.flow == &flow; });
   std::erase_if(uncopied_, [&](const Uncopied& each) { return each.flow == &flow; });
 }
 
@@ -113,6 +116,7 @@ void Ledger::sent(Flow& flow, uint64_t end, const Frame& frame, Instant now) {
 }
 
 void Ledger::Flow::reach(uint64_t end) {
+  reached = std::max(reached, end);
   size_t count = delivered;
   while (count < sent.size() && sent[count].end <= end) {
     ++count;
@@ -127,6 +131,7 @@ void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
     return;
   }
   Flow* flow = found->flow.get();
+  flow->reached = std::max(flow->reached, end);
   while (!flow->sent.empty() && flow->sent.front().end <= end) {
     latest_arrived_ = std::max(latest_arrived_, flow->sent.front().at);
     flow->progressed = now;
@@ -154,7 +159,7 @@ void Ledger::expire(Instant now, Sink lost) {
   if (now < next_expiry_) {
     return;
   }
-  next_expiry_ = now + kExpiryInterval;
+  const Duration pause = now - std::exchange(next_expiry_, now + kExpiryInterval);
   for (const Known& each : flows_) {
     prefetch_object(each.flow.get());
   }
@@ -169,12 +174,18 @@ void Ledger::expire(Instant now, Sink lost) {
         latest_arrived_ - kOvertaken > std::max(flow->progressed, flow->sent[flow->delivered].at)) {
       stall(*flow, lost);
     }
+    // What the peer read before an outage is acknowledged after it. Frames pile up only while
+    // records are filled, so this keeps no more of them.
+    if (pause > kPatience && !flow->live) {
+      flow->memory += pause;
+    }
     flow->expire(now, lost);
+    review_ack(*flow, now);
   }
   std::erase_if(flows_, [&](const Known& each) {
     const Flow* flow = each.flow.get();
-    const bool is_over = !flow->live && flow->sent.empty() &&
-                         std::ranges::count(owed_acks_, flow->id, &OwedAck::flow) == 0;
+    const bool is_over = !flow->live && flow->sent.empty() && flow->ack.at == kNever &&
+                         std::ranges::count(owed_acks_, flow, &OwedAck::flow) == 0;
     if (is_over) {
       forget(*flow);
     }
@@ -219,23 +230,43 @@ void Ledger::offer_copies(const Flow& except, absl::FunctionRef<bool(Frame&)> co
 
 void Ledger::received(Flow& flow, uint64_t end, bool is_probe) {
   flow.read = end;
+  flow.acks_lost = 0;
   owe_ack(flow, is_probe);
 }
 
-void Ledger::owe_ack(const Flow& flow, bool awaited) {
-  const auto owed = std::ranges::find(owed_acks_, flow.id, &OwedAck::flow);
-  (owed != owed_acks_.end() ? *owed : owed_acks_.emplace_back()) = {flow.id, kAckRepeats,
-                                                                    !flow.live, awaited, flow.read};
+void Ledger::owe_ack(Flow& flow, bool awaited) {
+  flow.ack = {};
+  const auto owed = std::ranges::find(owed_acks_, &flow, &OwedAck::flow);
+  (owed != owed_acks_.end() ? *owed : owed_acks_.emplace_back()) = {
+      &flow, flow.id, kAckRepeats, !flow.live, awaited, flow.read};
 }
 
-void Ledger::write_acks(SpanWriter& out, size_t most, Acks which) {
+// Its record counts as lost by the same signs as a frame's. The waits double, since on a slow link
+// it may only be late.
+void Ledger::review_ack(Flow& flow, Instant now) {
+  if (flow.ack.at == kNever) {
+    return;
+  }
+  const Known* carrier = find(flow.ack.flow);
+  const int times = 1 << flow.acks_lost;
+  if (carrier != nullptr && carrier->flow->reached >= flow.ack.end) {
+    flow.ack = {};
+  } else if (carrier == nullptr || !carrier->flow->live ||
+             latest_arrived_ - times * kOvertaken > flow.ack.at ||
+             now - times * kPatience > flow.ack.at) {
+    flow.acks_lost = std::min<uint8_t>(flow.acks_lost + 1, kMostDoublings);
+    owe_ack(flow, flow.read >= kManyBytes);
+  }
+}
+
+void Ledger::write_acks(SpanWriter& out, const Carrier& record, size_t most, Acks which) {
   const size_t stop = out.size() + std::min(most, out.remaining());
   for (auto next = owed_acks_.begin(); next != owed_acks_.end(); ++next) {
     if (which == Acks::kNew && next->repeats < kAckRepeats) {
       continue;
     }
     const Frame ack{.type = next->last ? Frame::Type::kLastAck : Frame::Type::kAck,
-                    .id = next->flow,
+                    .id = next->id,
                     .offset = next->read};
     if (out.size() + ack.header_size() > stop) {
       std::rotate(owed_acks_.begin(), next, owed_acks_.end());
@@ -243,7 +274,10 @@ void Ledger::write_acks(SpanWriter& out, size_t most, Acks which) {
     }
     ack.write(out);
     next->awaited = false;
-    next->repeats -= which == Acks::kUncounted ? 0 : 1;
+    // One that frees nothing, as of a flow that stayed plain, is not worth following.
+    if (which != Acks::kUncounted && next->repeats-- == kAckRepeats && next->read > 0) {
+      next->flow->ack = record;
+    }
   }
   std::erase_if(owed_acks_, [](const OwedAck& ack) { return ack.repeats == 0; });
 }

@@ -17,6 +17,9 @@ namespace refract::tunnel {
 //
 // A flow delivers in order, so one offset acknowledges all that it carried before. Every frame that
 // is still needed is in here or has been handed to a `Sink` as lost.
+//
+// The peer holds its bytes until they are acknowledged, so an acknowledgement is owed until a
+// record that carried it is known to have arrived.
 class Ledger {
  public:
   using Sink = absl::FunctionRef<void(const Frame&)>;
@@ -24,7 +27,7 @@ class Ledger {
   static constexpr size_t kMaxFlows = 256;
   // After this long without an acknowledgement a frame counts as lost, whatever TCP said.
   static constexpr Duration kPatience = 5s;
-  // An acknowledgement still counts for this long.
+  // An acknowledgement still counts for this long. A time without records comes on top.
   static constexpr Duration kMemory = 30s;
   // A flow has stalled once a frame sent this much later, on another flow, is acknowledged first.
   static constexpr Duration kOvertaken = 600ms;
@@ -43,6 +46,13 @@ class Ledger {
     Instant at;
     // A later copy, or the queue of lost frames, now answers for it.
     bool replaced = false;
+  };
+
+  // A record that this end has sent.
+  struct Carrier {
+    FlowId flow = 0;
+    uint64_t end = 0;
+    Instant at = kNever;
   };
 
   struct Flow {
@@ -64,6 +74,13 @@ class Ledger {
     // How much of the frame at `copied` has been copied.
     uint32_t copied_bytes = 0;
     uint64_t read = 0;
+    // The peer, or its TCP, has all before this offset.
+    uint64_t reached = 0;
+    // The first record with its latest acknowledgement, until that is known to have arrived.
+    Carrier ack;
+    // So many such records in a row seem to have been lost.
+    uint8_t acks_lost = 0;
+    Duration memory = kMemory;
 
     // The peer's TCP has all before `end`.
     void reach(uint64_t end);
@@ -93,13 +110,14 @@ class Ledger {
 
   // A record that needs an acknowledgement has been read.
   void received(Flow& flow, uint64_t end, bool is_probe);
-  // The last such record of a live flow was a probe, and no record has carried the answer.
+  // The peer is held up until it has an acknowledgement that no record has carried: the answer to
+  // a live flow's probe, or one for many bytes that seems to have been lost.
   [[nodiscard]] bool owes_answer() const {
     return std::ranges::any_of(owed_acks_, &OwedAck::awaited);
   }
-  // Writes at most `most` bytes of acknowledgements, the longest owed first. An acknowledgement is
-  // not itself acknowledged; instead it is repeated where there is room to spare.
-  void write_acks(SpanWriter& out, size_t most, Acks which);
+  // Writes at most `most` bytes of acknowledgements, the longest owed first. Each is repeated a few
+  // times where there is room to spare.
+  void write_acks(SpanWriter& out, const Carrier& record, size_t most, Acks which);
 
   void prefetch(const Flow& flow) const {
     flow.sent.prefetch();
@@ -113,7 +131,8 @@ class Ledger {
 
  private:
   struct OwedAck {
-    FlowId flow = 0;
+    Flow* flow = nullptr;
+    FlowId id = 0;
     uint8_t repeats = 0;
     bool last = false;
     bool awaited = false;
@@ -135,7 +154,8 @@ class Ledger {
 
   Known* find(FlowId id);
   void stall(Flow& flow, Sink lost);
-  void owe_ack(const Flow& flow, bool awaited);
+  void owe_ack(Flow& flow, bool awaited);
+  void review_ack(Flow& flow, Instant now);
   void forget(const Flow& flow);
   Flow* oldest_uncopied(const Flow& except);
 

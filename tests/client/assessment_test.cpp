@@ -22,6 +22,12 @@ class AssessmentTest : public testing::Test {
     now_ += after;
     add(decoy, stayed_plain(now_, now_));
   }
+  void is_refused(DecoyId decoy) {
+    now_ += 100ms;
+    FlowOutcome outcome = stayed_plain(now_, now_);
+    outcome.refused = outcome.lost_race = true;
+    add(decoy, outcome);
+  }
   void is_blocked(DecoyId decoy, Duration after = 100ms) {
     now_ += after;
     add(decoy, unreachable(now_, now_));
@@ -47,6 +53,38 @@ TEST_F(AssessmentTest, ABurstOfRefusalsAtOneDecoyDoesNotStopAnotherThatIsServed)
   };
   EXPECT_LT(pause_after_a_burst(true), 50);
   EXPECT_GT(pause_after_a_burst(false), 3000);
+}
+
+TEST_F(AssessmentTest, APoorRecordKeepsNoDecoyOutOnceItsCauseMayBeOver) {
+  const auto then_four_wins = [&] {
+    for (int flow = 0; flow < 4; ++flow) {
+      works(kC);
+    }
+    return of(kA).has_another_chance;
+  };
+  is_refused(kA);
+  is_refused(kB);
+  EXPECT_TRUE(then_four_wins()) << "that was an overload";
+  is_refused(kA);
+  EXPECT_FALSE(then_four_wins()) << "it lost alone";
+  now_ += 1min;
+  EXPECT_TRUE(then_four_wins());
+}
+
+TEST_F(AssessmentTest, ASteadyShareOfPlainFlowsExplainsNoSuddenRise) {
+  const auto share_after = [&](int rounds, int plain_in_each) {
+    for (int round = 0; round < rounds; ++round) {
+      for (int flow = 0; flow < plain_in_each; ++flow) {
+        is_refused(kA);
+      }
+      works(kA);
+    }
+    return assess(log_).plain_share;
+  };
+  share_after(100, 0);
+  EXPECT_GT(share_after(20, 1), 0.1);
+  EXPECT_EQ(share_after(6, 4), 0);
+  EXPECT_GT(share_after(14, 0), 0.1);
 }
 
 TEST_F(AssessmentTest, ADecoyRestsLongerAfterEachRoundOfFailures) {

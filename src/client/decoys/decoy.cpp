@@ -4,6 +4,9 @@ namespace refract::client {
 namespace {
 
 constexpr size_t kMostTickets = 4;
+// A horizon lasts 2 s after the first round of breaks, and 64 s after the sixth.
+constexpr Duration kHorizonStep = 1s;
+constexpr unsigned kMostRounds = 6;
 
 }  // namespace
 
@@ -80,15 +83,29 @@ void Decoy::answered_within(Duration time) {
   }
 }
 
-void Decoy::awaited(uint64_t end, bool came) {
+void Decoy::change_horizon(absl::FunctionRef<void()> change) {
   const uint64_t before = horizon();
-  if (came) {
-    horizon_.reached(end);
-  } else {
-    horizon_.broke(end);
-  }
+  change();
   if (horizon() != before) {
     deck_->replan(path());
+  }
+}
+
+void Decoy::reached(uint64_t end) {
+  change_horizon([&] { break_rounds_ = horizon_.reached(end) ? 0 : break_rounds_; });
+}
+
+void Decoy::broke(uint64_t end, Instant started, Instant now) {
+  if (started >= last_round_ || break_rounds_ == 0) {
+    last_round_ = now;
+    break_rounds_ = std::min(break_rounds_ + 1, kMostRounds);
+  }
+  change_horizon([&] { horizon_.broke(end); });
+}
+
+void Decoy::expire_horizon(Instant now) {
+  if (last_round_ < now - kHorizonStep * (1 << break_rounds_)) {
+    change_horizon([&] { horizon_.doubt(); });
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <memory>
 
@@ -52,8 +54,14 @@ class Decoy {
   void answered_within(Duration time);
   [[nodiscard]] Duration round_trip() const { return round_trip_.value_or(kGuessedRoundTrip); }
 
-  // Whether the record that brings the server's bytes of a visit to `end` has come when it should.
-  void awaited(uint64_t end, bool came);
+  // The record that brings the server's bytes of a visit to `end` has come.
+  void reached(uint64_t end);
+  // It has not, on a flow that began at `started`.
+  void broke(uint64_t end, Instant started, Instant now);
+  // Only a visit shows that a horizon is wrong, and one that leaves no room draws no visit. So it
+  // is lifted after a while, until the next break. Flows that were under way together may have died
+  // of one cause, such as a NAT that forgot them, so only later ones make that while longer.
+  void expire_horizon(Instant now);
   [[nodiscard]] uint64_t horizon() const { return horizon_.limit(); }
 
   // The most bytes a second that one flow to it brings. It is infinite unless it is throttled.
@@ -89,6 +97,7 @@ class Decoy {
   static constexpr Duration kGuessedRoundTrip = 90ms;
 
   [[nodiscard]] Card::Path path() const { return {round_trip(), horizon(), rate_}; }
+  void change_horizon(absl::FunctionRef<void()> change);
 
   DecoyId id_;
   config::Bundle::Decoy listing_;
@@ -98,6 +107,9 @@ class Decoy {
   std::deque<tls::Ticket> tickets_;
   std::optional<Duration> round_trip_;
   tunnel::Horizon horizon_;
+  // Rounds of flows that broke together, since one got past a break, and when the last was noticed.
+  unsigned break_rounds_ = 0;
+  Instant last_round_ = Instant::min();
   float rate_ = INFINITY;
   Instant rate_holds_until_ = kNever;
 

@@ -28,6 +28,8 @@ constexpr float kPoorRate = 0.66F;
 constexpr float kHopelessRate = 0.25F;
 constexpr uint64_t kRecentFlows = 16;
 constexpr float kCleanRate = 0.95F;
+// That rate leaves out the flows of a relay in doubt, so one lucky takeover could seem clean.
+constexpr unsigned kCleanRun = 3;
 // The kinds with room downward for more than short answers.
 constexpr std::array kCarriers{Kind::kCalls,    Kind::kFetches,        Kind::kPosts,
                                Kind::kPages,    Kind::kLightPages,     Kind::kDownloads,
@@ -226,6 +228,7 @@ void WorkingSet::review(Instant now) {
     for (const auto& member : group.members) {
       ask_for_starter(candidate_of(*member), now);
       member->expire_shares(now);
+      member->expire_horizon(now);
     }
   }
   offered_.clear();
@@ -511,6 +514,7 @@ bool WorkingSet::is_dependable(const Decoy& decoy) const {
     // No record is clean after a refusal by the station, until it has won again.
     const Standing& standing = other->standing();
     return other->works() && standing.win_rate > kCleanRate &&
+           standing.takeovers_in_a_row >= kCleanRun &&
            standing.last_takeover > assessment_.last_refusal &&
            decoy.standing().win_rate < (in_use ? kPoorRate : kHopelessRate);
   };
@@ -596,6 +600,7 @@ void WorkingSet::search_anew() {
   for (const Group& group : groups_) {
     for (const auto& member : group.members) {
       member->expire_shares(kNever);
+      member->expire_horizon(kNever);
     }
   }
   log_ = {};

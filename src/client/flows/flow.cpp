@@ -165,7 +165,13 @@ void Flow::handle_data(ByteView bytes, Instant now) {
     const Duration planned = card_.timeline.time_of(Side::kServer, position().server - 1);
     if (planned != Duration::max()) {
       origin_ = now - planned;
-      decoy_->awaited(card_.timeline.end_of(position().server - 1), true);
+      decoy_->reached(card_.timeline.end_of(position().server - 1));
+    }
+    // The relay's record answers those of ours that it had to wait for.
+    const size_t cause = visitor_->player().visit().steps.server[position().server - 1].after_peer;
+    if (proved_ && cause > answered_steps_) {
+      answered_steps_ = cause;
+      lane_.delivered(sent_ - unanswered(), now);
     }
   }
   if (visitor_ && !proved_ && received_ > 2 * card_.timeline.wire_bytes() + kGrowth) {
@@ -216,12 +222,12 @@ void Flow::handle_drained(Instant now) {
   play(now);
 }
 
-void Flow::report_break() {
+void Flow::report_break(Instant now) {
   const size_t next = position().server;
   if (!spent_ && !orphaned_ &&
       card_.timeline.time_of(Side::kServer, next + kClosingSteps) != Duration::max() && visitor_ &&
       !std::exchange(break_reported_, true)) {
-    decoy_->awaited(card_.timeline.end_of(next), false);
+    decoy_->broke(card_.timeline.end_of(next), started_, now);
   }
 }
 
@@ -241,7 +247,7 @@ void Flow::race(Duration patience, Instant now) {
 }
 
 void Flow::handle_closed(Instant now) {
-  report_break();
+  report_break(now);
   if (!visitor_ || blocked_) {
     end(false, now);
     return;
@@ -611,10 +617,10 @@ Duration Flow::elapsed(Instant now) const {
   return std::min(now - origin_, card_.timeline.time_of(Side::kServer, position().server));
 }
 
+Instant Flow::answer_due() const { return std::max(awaiting_since_, origin_ + next_arrival()); }
+
 bool Flow::useful(Instant now) const {
-  return !spent_ && !orphaned_ && !ended_ &&
-         now - std::max(awaiting_since_, origin_ + next_arrival()) <
-             kLate + 2 * decoy_->round_trip();
+  return !spent_ && !orphaned_ && !ended_ && now - answer_due() < kLate + 2 * decoy_->round_trip();
 }
 
 bool Flow::is_crowded_out(Instant now) const {

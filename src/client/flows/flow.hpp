@@ -78,7 +78,7 @@ class Flow {
   // Closes as its persona does when the user cancels.
   void leave(Instant now);
   // Tells the decoy, once, that the server's next record has not come.
-  void report_break();
+  void report_break(Instant now);
   // Lets another address race its SYN, and ends the flow if that one has won. Reports a
   // handshake that has been silent for longer than `patience`.
   void race(Duration patience, Instant now);
@@ -114,6 +114,8 @@ class Flow {
   // For an answer in its handshake, which then came.
   [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
   [[nodiscard]] Instant last_answer() const { return last_answer_; }
+  // When the server's next record should come, or should have.
+  [[nodiscard]] Instant answer_due() const;
   // It asks for a new tunnel and has connected, and its answer is not yet overdue.
   [[nodiscard]] bool expects_greeting(Instant now) const;
 
@@ -175,6 +177,8 @@ class Flow {
   // The offsets at which the next record in each direction starts.
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
+  // So many of its steps are known to have reached the relay.
+  size_t answered_steps_ = 0;
 
   cover::Pace pace_;
   // A learned gap already holds the real program's waking up, so ours must not come on top.

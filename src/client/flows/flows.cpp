@@ -14,7 +14,10 @@ constexpr ptrdiff_t kMostFlowsToDecoy = 64;
 // As in browsers. It bounds what a server that has stalled is asked for.
 constexpr ptrdiff_t kMostHandshakes = 6;
 // The kernel repeats an older SYN too seldom to notice that the network is back, so it gives way.
+// So does a handshake that the network has cut.
 constexpr Duration kStaleSyn = 4s;
+// Flows that fall silent within this time of each other have most likely met one fault.
+constexpr Duration kTogether = 2s;
 // A flow that is undecided for longer does not hold up the next to its decoy.
 constexpr Duration kTrial = 3s;
 // A try that fails is still a whole visit, so tries start no faster than the link carries them.
@@ -124,15 +127,24 @@ std::vector<SocketId> Flows::take_due(Instant now) {
 void Flows::report_breaks(Duration patience, Instant now) {
   for (const auto& [socket, flow] : flows_) {
     if (!flow->useful(now)) {
-      flow->report_break();
+      flow->report_break(now);
     }
     flow->race(patience, now);
-    if (!flow->connected() && now - flow->started() > std::max(kStaleSyn, patience) &&
-        is_busy(flow->decoy())) {
+    if (flow->in_handshake() && now - flow->answer_due() > std::max(kStaleSyn, patience) &&
+        is_busy(flow->decoy()) && (!flow->connected() || died_with_others(*flow, now))) {
       flow->leave(now);
     }
   }
   absl::erase_if(flows_, [](const auto& entry) { return entry.second->ended(); });
+}
+
+// A server that has stalled stops no flow that a relay has taken over.
+bool Flows::died_with_others(const Flow& flow, Instant now) const {
+  return std::ranges::any_of(flows_, [&](const auto& entry) {
+    const Flow& other = *entry.second;
+    return other.proved() && other.answer_due() < now - kTogether &&
+           std::chrono::abs(other.answer_due() - flow.answer_due()) < kTogether;
+  });
 }
 
 std::vector<SocketId> Flows::sockets() const {

@@ -77,6 +77,7 @@ class Flows {
   UplinkWatch uplink;
 
  private:
+  [[nodiscard]] bool died_with_others(const Flow& flow, Instant now) const;
   crypto::Tag tag_for(const IpAddress& address, Session* session, crypto::Home home, Instant now);
 
   Flow::Context context_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <bitset>
 #include <cmath>
 
 #include "client/planning/forecast.hpp"
@@ -42,6 +43,10 @@ constexpr float kLeastChance = 0.04F;
 // A station that leaves more plain is taken to be refusing flows, whatever its relays say. So
 // replacing plain flows can little more than double its load.
 constexpr float kMostPlainShare = 0.55F;
+// That share is slow to rise, so it explains nothing from when so many of the latest flows were
+// plain, until under half of them are.
+constexpr size_t kLatestFlows = 24;
+constexpr size_t kTooManyPlain = 18;
 
 // This many flows in a row fail before the user is told.
 constexpr unsigned kFailuresToReport = 4;
@@ -173,6 +178,33 @@ Duration rest_after(const FlowOutcome& flow, unsigned failures) {
   return 125ms * (1 << std::min(doublings, kMostRestDoublings));
 }
 
+// A decoy with a poor win rate is not chosen, and so could never mend it. So it gets another chance
+// once its last loss is old, or once an overload in which others lost too is over.
+void give_other_chances(const Entries& log, Assessment& result) {
+  constexpr Duration kLossLife = 1min;
+  constexpr unsigned kWinsAfterOverload = 4;
+  absl::flat_hash_map<DecoyId, Instant> last_loss;
+  // Since the last run of wins.
+  absl::flat_hash_set<DecoyId> losers;
+  unsigned wins = 0;
+  for (const OutcomeLog::Entry& entry : log) {
+    const auto* flow = std::get_if<FlowOutcome>(&entry);
+    if (flow != nullptr && flow->lost_race) {
+      last_loss[flow->decoy] = flow->ended;
+      losers.insert(flow->decoy);
+      wins = 0;
+    } else if (is_takeover(flow) && ++wins == kWinsAfterOverload) {
+      for (const DecoyId decoy : losers) {
+        last_loss[decoy] = losers.size() > 1 ? Instant::min() : last_loss[decoy];
+      }
+      losers.clear();
+    }
+  }
+  for (const auto& [decoy, lost] : last_loss) {
+    result.decoys[decoy].has_another_chance = lost + kLossLife < result.last_takeover;
+  }
+}
+
 void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
   // When each last changed. Flows that began before then were under way together.
   struct Counted {
@@ -195,9 +227,14 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
     if ((is_takeover(flow) || flow->lost_race) && is_new(counted.race)) {
       standing.win_rate += kLatestRace * ((flow->lost_race ? 0.0F : 1.0F) - standing.win_rate);
     }
+    if (flow->progress == Progress::kNotTakenOver) {
+      standing.takeovers_in_a_row = 0;
+    }
     const bool is_down = flow->verdict == Verdict::kDown;
     if (is_takeover(flow)) {
-      standing = {.win_rate = standing.win_rate, .last_takeover = flow->ended};
+      standing = {.win_rate = standing.win_rate,
+                  .last_takeover = flow->ended,
+                  .takeovers_in_a_row = standing.takeovers_in_a_row + 1};
       result.last_takeover = flow->ended;
     } else if (blame.counts[place] && is_new(is_down ? counted.handshake : counted.plain)) {
       const unsigned failures = ++(is_down ? standing.failed_handshakes : standing.plain_flows);
@@ -215,6 +252,8 @@ void find_plain_share(const Entries& log, Assessment& result) {
   float taken = kTakenAtFirst;
   float plain = 0;
   absl::flat_hash_map<DecoyId, float> runs;
+  std::bitset<kLatestFlows> latest;
+  bool is_outrun = false;
   for (const OutcomeLog::Entry& entry : log) {
     const auto* flow = std::get_if<FlowOutcome>(&entry);
     if (is_takeover(flow)) {
@@ -223,13 +262,16 @@ void find_plain_share(const Entries& log, Assessment& result) {
       plain = kept * plain + run;
       taken = kept * taken + 1;
       result.plain_in_a_row = 0;
+      latest <<= 1;
     } else if (flow != nullptr && (flow->refused || flow->by_chance)) {
       runs[flow->decoy] += flow->was_crowded ? 0 : 1;
       ++result.plain_in_a_row;
+      (latest <<= 1).set(0);
     }
+    is_outrun = latest.count() >= (is_outrun ? kLatestFlows / 2 : kTooManyPlain);
   }
   const float share = plain / (plain + taken);
-  result.plain_share = share <= kMostPlainShare ? share : 0;
+  result.plain_share = share <= kMostPlainShare && !is_outrun ? share : 0;
 }
 
 float doublings_at(const Assessment& result, Instant now) {
@@ -258,7 +300,8 @@ void set_pace(const Entries& log, Assessment& result) {
     const auto* flow = std::get_if<FlowOutcome>(&entry);
     if (const auto* alarm = std::get_if<FalseAlarm>(&entry)) {
       refuse(kFalseAlarm, alarm->at);
-    } else if (flow != nullptr && flow->refused) {
+    } else if (flow != nullptr && (flow->refused || (flow->lost_race && flow->was_crowded))) {
+      // A relay that says it is crowded is the likelier cause, whatever the decoy's record.
       Together& together = refused_together[flow->decoy];
       together = flow->started < together.known ? together : Together{flow->ended};
       last_served.erase(flow->decoy);
@@ -382,6 +425,7 @@ Assessment assess(const OutcomeLog& log) {
   find_network_outages(entries, blame, result);
   find_station_outages(entries, blame, result);
   rate_decoys(entries, blame, result);
+  give_other_chances(entries, result);
   find_plain_share(entries, result);
   set_pace(entries, result);
   find_reach(entries, blame, result);

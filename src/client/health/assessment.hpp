@@ -32,9 +32,14 @@ struct Standing {
 
   // Of its latest flows. One that lies near its gate often answers before a relay can claim.
   float win_rate = 1;
+  // The cause of its losses may be over, so that rate must not keep it from being chosen.
+  bool has_another_chance = false;
   Instant last_takeover = Instant::min();
   // Since then.
   unsigned plain_by_chance = 0;
+  // Since it last answered a flow itself, whoever was to blame.
+  unsigned takeovers_in_a_row = kNeverPlain;
+  static constexpr unsigned kNeverPlain = OutcomeLog::kMostEntries;
 
   [[nodiscard]] bool has_failed() const { return plain_flows + failed_handshakes > 0; }
 };

@@ -31,8 +31,9 @@ constexpr float kLightLoad = 36e3;
 constexpr float kCallWait = 0.06F;
 
 float chance_of_takeover(const Decoy& decoy) {
-  const float win_rate = decoy.standing().win_rate;
-  return win_rate < kPoorWinRate ? win_rate : decoy.works() ? 1 : kHope;
+  const Standing& standing = decoy.standing();
+  const bool is_poor = standing.win_rate < kPoorWinRate && !standing.has_another_chance;
+  return is_poor ? standing.win_rate : decoy.works() ? 1 : kHope;
 }
 
 // What `measure` gives for a decoy's mean visit, less the chance that it is not taken over.
