@@ -190,6 +190,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Reliability without timers](decisions/tunnel.md)
 - [On the whole device, UDP follows a new lookup](decisions/udp-follows-a-new-lookup.md)
 - [Which of the user's warnings became defaults](decisions/user-warnings.md)
+- [What the client concludes must expire, or be tested again](decisions/verdicts.md)
 - [The whole device, and direct sites](decisions/whole-device.md)
 - [Which decoys a client uses](decisions/working-set.md)
 

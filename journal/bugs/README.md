@@ -931,7 +931,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5400: users' UDP sockets took the resolver's ports (fixed)](fixed/5400-udp-sockets-took-the-resolvers-ports.md)
 - [Bug 5401: a new bundle filled a nearly idle relay (fixed)](fixed/5401-a-new-bundle-filled-the-relay.md)
 - [Bug 5402: after a drain or a short outage, a relay locked its own users out (fixed)](fixed/5402-a-resumed-relay-locked-its-users-out.md)
+- [Bug 5500: an upload beside a download waits for its ports (fixed)](fixed/5500-an-upload-waits-for-a-downloads-ports.md)
+- [Bug 5501: an upload that follows a download crawls (fixed)](fixed/5501-an-upload-after-a-download-crawls.md)
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
+- [Bug 5506: a download in pieces ignores the budget of ports (fixed)](fixed/5506-a-download-in-pieces-takes-all-ports.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)
 - [Bug 5703: the hook could not serve taps whose names have capitals (fixed)](fixed/5703-the-hook-could-not-serve-taps-with-capitals.md)
@@ -940,7 +943,11 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5851: a site's shortcut had no proxy, and the launcher then joined it](fixed/5851-a-sites-shortcut-had-no-proxy.md)
 - [Bug 5852: Firefox wrote each download's address to the disk](fixed/5852-firefox-wrote-downloads-addresses-to-the-disk.md)
 - [Bug 5853: a mail program kept the closed browser's history](fixed/5853-a-mail-program-kept-the-history.md)
+- [Bug 5950: flows that died together got a good decoy shunned (fixed)](fixed/5950-lost-flows-shun-good-decoys.md)
+- [Bug 5951: lost acknowledgements halt a download (fixed)](fixed/5951-lost-acks-halt-a-download.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
 - [Bug 6048: an opt-out and one more bundle made clients exit (fixed)](fixed/6048-an-opt-out-and-a-second-bundle-ended-clients.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
+- [Bug 6180: luck ends the back-off from a station that refuses flows (fixed)](fixed/6180-a-lucky-decoy-ends-the-back-off.md)
+- [Bug 6181: a decoy's poor win rate never mends (fixed)](fixed/6181-a-poor-win-rate-never-mends.md)

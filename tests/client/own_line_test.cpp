@@ -1,6 +1,6 @@
 // What a download takes of the user's own line: its NAT's ports, and a throttled uplink.
 
-#include "client/echo_client.hpp"
+#include "client/transfers.hpp"
 #include "known_bug.hpp"
 
 namespace refract::client {
@@ -114,6 +114,58 @@ TEST(OwnLine, AsPortsRunLowItTurnsToLargerVisits) {
   const size_t before = download.world.sites[0].flows;
   download.world.run(10s);
   EXPECT_LT(download.world.sites[0].flows - before, 12) << "of about 25";
+}
+
+// Where no site takes bodies, an upload needs many flows.
+class Uploads : public testing::Test {
+ protected:
+  Uploads() { world_.run(30s); }
+
+  Duration upload() { return user_.finish(user_.start({.up = 1'000'000}, "other.example")); }
+
+  World world_{{light(), site({.host = "calls.example", .upload = 4000, .download = 3000})}};
+  Transfers user_{world_};
+};
+
+TEST_F(Uploads, OneThatFollowsADownloadWaitsForNoPort) {
+  const Duration alone = upload();
+  world_.run(2min);
+  // This keeps the download's burst alive.
+  user_.start({.rounds = 2, .pause = 1h});
+  world_.run(12s);
+  ASSERT_LT(user_.finish(user_.start({.down = 5'000'000})), 9s);
+  EXPECT_LT(upload() / 1ms, 2 * alone / 1ms);
+}
+
+TEST_F(Uploads, OneBesideADownloadWaitsForNoPort) {
+  const Duration alone = upload();
+  user_.start({.down = 1'000'000'000});
+  world_.run(60s);
+  EXPECT_LT(upload() / 1ms, 2 * alone / 1ms);
+}
+
+TEST_F(Uploads, ADownloadBesideOneKeepsToItsPorts) {
+  const auto flows_of_upload = [&] {
+    const size_t before = world_.dialled;
+    upload();
+    return world_.dialled - before;
+  };
+  const size_t alone = flows_of_upload();
+  user_.start({.down = 1'000'000'000});
+  world_.run(60s);
+  EXPECT_LT(flows_of_upload(), alone * 3 / 2);
+}
+
+TEST(OwnLine, ADownloadInPiecesLeavesPortsToo) {
+  for (const size_t piece : {200'000, 4'000'000}) {
+    Download download({light()});
+    download.world.dial_times.clear();
+    Transfers user(download.world);
+    user.start({.down = piece, .rounds = 1'000'000, .pause = 2ms});
+    download.world.run(150s);
+    EXPECT_LT(download.most_ports(), 512) << piece;
+    EXPECT_GT(download.most_ports(), 300) << piece;
+  }
 }
 
 TEST(OwnLine, CoverLeavesAThrottledUplinkToTheDownloadsAcknowledgements) {

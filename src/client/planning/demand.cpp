@@ -90,6 +90,9 @@ constexpr size_t kBatchRounds = 3;
 constexpr Guess kMoreOfBatch{3e6, 3, 16};
 constexpr Guess kBatchExchanges{4, 0, 16};
 
+// A file that is fetched in pieces shows as rounds too, but unlike a video it hardly pauses.
+constexpr int kPiecePerPause = 4;
+
 // Adds `times` the guess, whose sign comes in `sign` seconds. What is past is dropped.
 void spread(Series& series, const Guess& guess, float times, float sign, float round_trip) {
   const float from = sign + guess.from * round_trip;
@@ -125,6 +128,24 @@ std::array<Forecast, 2> outcomes_of(const Forecast& guessed) {
 
 }  // namespace
 
+void Demand::drop(Series Forecast::* way) {
+  (way == &Forecast::up ? up : down) = 0;
+  for (Forecast& each : expected) {
+    each.*way = {};
+  }
+}
+
+std::optional<Demand> Demand::upload_beside() const {
+  if (up <= kPushBytes) {
+    return std::nullopt;
+  }
+  return Demand{.up = up,
+                .patience = kUploadPatience,
+                .wire_per_useful = kBulkWire,
+                .link_up = link_up * kUploadExcess,
+                .link_down = link_down};
+}
+
 DemandModel::DemandModel(std::shared_ptr<History> history)
     : history_(std::move(history)), wave_(kWaveLife), writes_(kWaveLife) {}
 
@@ -147,7 +168,7 @@ void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& t
 void DemandModel::wrote(const std::string& host, size_t bytes, bool is_hello,
                         const tunnel::Tunnel& tunnel, Instant now) {
   const bool apart = now - last_spoke_ > kTick;
-  const bool is_prompt = now - last_answered_ < kPrompt;
+  const Duration pause = now - last_answered_;
   spoke(host, tunnel, now);
   const auto amount = static_cast<float>(bytes);
   if (is_hello && bytes > 0) {
@@ -168,7 +189,9 @@ void DemandModel::wrote(const std::string& host, size_t bytes, bool is_hello,
   const uint64_t answered = tunnel.counters().received - received_before_round_;
   if (answered > kLeastRound && tunnel.awaited() == 0) {
     received_before_round_ += answered;
-    batch_ = is_prompt && answered < kLargestInBatch && !opened_in_round_ ? batch_ + 1 : 0;
+    const Duration length = now - std::exchange(round_began_, now);
+    in_pieces_ = pause < std::max(kPrompt, length / kPiecePerPause) ? in_pieces_ + answered : 0;
+    batch_ = pause < kPrompt && answered < kLargestInBatch && !opened_in_round_ ? batch_ + 1 : 0;
     rounds_.add(std::exchange(opened_in_round_, false) || spans_hosts(now) ? 0 : 1, now);
   }
 }
@@ -192,7 +215,7 @@ void DemandModel::begin_burst(const std::string& host, const tunnel::Tunnel& tun
     history_->note(burst_.host, burst_.up + burst_.down, now);
   }
   observe(tunnel, now);
-  batch_ = 0;
+  batch_ = in_pieces_ = 0;
   const auto before = history_->bytes_of(host);
   burst_ = {host, now, before.value_or(kWholePage), before.has_value()};
   last_active_ = now;
@@ -246,6 +269,7 @@ Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting
     expect_talk(demand, setting, now);
   } else if (rounds_.at(now) > kVideoRounds && demand.up < kPushBytes && !spans_hosts(now)) {
     demand.most_thrift = kVideoThrift;
+    demand.is_download = static_cast<float>(in_pieces_) > kBulkDown && is_bulk(now);
     const float asked = ratio(last_spoke_ - now, 1s);
     spread(demand.exchanges, kNextSegment, 1, asked, kUsualRoundTrip);
     if (batch_ >= kBatchRounds) {
@@ -320,8 +344,13 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
   return signs;
 }
 
+// A burst may hold one transfer after another, or two at once. So its totals say nothing of which
+// way bytes flow now.
 void DemandModel::expect_bulk(Demand& demand, Instant now) const {
-  const bool upward = burst_.up > burst_.down;
+  const float going_down = demand.down + wave_.at(now);
+  const bool has_downloaded = burst_.down > std::min(4 * burst_.up, kBulkDown);
+  const bool upward =
+      demand.up + writes_.at(now) > going_down && !(has_downloaded && going_down > kLeastRound);
   demand.patience = upward ? kUploadPatience : kDownloadPatience;
   demand.wire_per_useful = kBulkWire;
   Forecast guessed;
@@ -329,7 +358,7 @@ void DemandModel::expect_bulk(Demand& demand, Instant now) const {
     demand.link_up *= kUploadExcess;
     spread(guessed.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
   } else {
-    demand.is_download = burst_.down > 4 * burst_.up;
+    demand.is_download = has_downloaded;
     demand.link_down *= kDownloadExcess;
     spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
     const float earned = kLaterShare * std::max(burst_.down - kLongDownload, 0.0F);

@@ -47,7 +47,7 @@ struct Demand {
   // How many short exchanges the user will probably wait for in each bin.
   Series exchanges{};
   Worth worth = kUsualWorth;
-  // A transfer that needs little room upward.
+  // What waits to come down is a transfer's, whatever waits to go up.
   bool is_download = false;
   // How much less than usual a second of waiting matters.
   float patience = 1;
@@ -65,6 +65,11 @@ struct Demand {
   // What the user's link can carry in a second.
   float link_up = 0;
   float link_down = 0;
+
+  // Leaves out what waits that way, and what is expected to.
+  void drop(Series Forecast::* way);
+  // The demand of an upload that waits beside a download, if there is one.
+  [[nodiscard]] std::optional<Demand> upload_beside() const;
 };
 
 // The streams of a tunnel that have yet to be of use.
@@ -156,6 +161,9 @@ class DemandModel {
   bool opened_in_round_ = false;
   // Small rounds in a row, with no pause after their answers.
   size_t batch_ = 0;
+  // The bytes of the latest rounds in a row whose pauses were short beside them.
+  uint64_t in_pieces_ = 0;
+  Instant round_began_{};
   Instant last_answered_{};
   // Streams that were opened, the bytes of their hellos, and their later ones.
   Recent openings_;

@@ -310,10 +310,7 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
   }
   goal::Carry carry{demand(turn.supply, now), turn.supply.room};
   if (parts_.flows.fill_link_down(now)) {
-    carry.demand.down = 0;
-    for (Forecast& expected : carry.demand.expected) {
-      expected.down = {};
-    }
+    carry.demand.drop(&Forecast::down);
   }
   if (turn.can_wait && is_talking() && !parts_.shortage.is_hopeless()) {
     const goal::Room lack = lack_of_small_talk(turn.supply.room);
@@ -321,19 +318,26 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
       return pick;
     }
   }
+  // Only a download keeps to the budget of ports. An upload beside it is served as if it were
+  // alone.
   if (carry.demand.is_download && !turn.can_wait) {
     waits_for_port_ = !dispatcher_.ports().allows(now);
-    return dispatcher_.choose({carry, turn.decoys, Payment::kPorts}, now);
+    const auto upload = carry.demand.upload_beside();
+    if (upload) {
+      carry.demand.drop(&Forecast::up);
+    }
+    if (auto pick = dispatcher_.choose({carry, turn.decoys, Payment::kPorts}, now);
+        pick || !upload) {
+      return pick;
+    }
+    carry.demand = priced(*upload, now);
   }
   // One upload waits for another, unless every visit waits for the link anyway.
   if (auto pick = choose(carry, turn.decoys);
       !pick || dispatcher_.settings().most_busy || !parts_.flows.would_queue(*pick->decoy, now)) {
     return pick;
   }
-  carry.demand.up = 0;
-  for (Forecast& expected : carry.demand.expected) {
-    expected.up = {};
-  }
+  carry.demand.drop(&Forecast::up);
   return choose(carry, turn.decoys);
 }
 
@@ -529,16 +533,25 @@ Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
       .link = parts_.flows.link,
       .round_trip = parts_.decoys.round_trip(),
       .newcomers = parts_.streams.newcomers(session),
-      .upward_price = price_upward(parts_.decoys.decoys(), dispatcher_.prices()),
+      .upward_price = upward_price(),
       .forecast_page = forecaster != nullptr ? *forecaster : forecast_page_as_learned};
   Demand demand = session.demand.predict(*session.tunnel, setting, now);
   if (parts_.shortage.is_hopeless()) {
     const auto worth = static_cast<float>(parts_.shortage.worth_awaiting(*session.tunnel, now));
     demand.down = std::min(demand.down, worth) + static_cast<float>(requests_in_shortage(now));
   }
+  return priced(demand, now);
+}
+
+float TunnelPlanner::upward_price() const {
+  return price_upward(parts_.decoys.decoys(), dispatcher_.prices());
+}
+
+Demand TunnelPlanner::priced(Demand demand, Instant now) const {
+  const Session& session = *session_;
   // Where room is dear it is no cheaper later, so holding a large upload back would save nothing.
   if (demand.up > kLargeUpload && demand.up > demand.down) {
-    demand.wire_per_useful = std::max(demand.wire_per_useful, setting.upward_price);
+    demand.wire_per_useful = std::max(demand.wire_per_useful, upward_price());
   }
   session.seat.price(demand);
   // Flows that are being broken bring less than they promise, and cost less too.

@@ -98,6 +98,9 @@ class TunnelPlanner {
   [[nodiscard]] Decoys due_for_probe(Instant now) const;
   [[nodiscard]] Decoys fit_for_farewell(Instant now) const;
   Demand demand(const Supply& supply, Instant now);
+  [[nodiscard]] float upward_price() const;
+  // With what the decoys, the seat and recent faults make it worth.
+  [[nodiscard]] Demand priced(Demand demand, Instant now) const;
 
   PlanningParts parts_;
   Dispatcher& dispatcher_;
