@@ -61,14 +61,14 @@ def test_a_firewall_that_refuses_for_a_relay_is_not_taken_for_its_death():
         program, site = connect(lab)
         relay = relay_of(lab, site)
         with program, site:
-            lab.output(relay, ["nft", """table inet fault {
-                chain in { type filter hook input priority 0; iifname backplane reject; }
-                chain out { type filter hook output priority 0;
-                            oifname backplane ip protocol udp drop; }
-            }"""])
+            # Its own packets pass by the firewall, so it is also kept from sending any.
+            faults.pause(lab, relay)
+            lab.output(relay, ["nft", "table inet fault { chain in { type filter hook input"
+                                      " priority 0; iifname backplane reject; }; }"])
             program.sendall(b"line")
             time.sleep(CUT_SECONDS)
             lab.output(relay, ["nft", "delete table inet fault"])
+            faults.resume(lab, relay)
             assert read(site, 4)[0] == b"line"
             site.sendall(ANSWER)
             assert read(program, len(ANSWER))[0] == ANSWER
