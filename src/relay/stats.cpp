@@ -28,7 +28,10 @@ Histogram& Histogram::operator+=(const Histogram& other) {
 // A stream may always hold 32 KB each way. The other sizes are measured, and rounded up.
 size_t Stats::reserved() const {
   constexpr size_t kPerTunnel = 8 << 10;
-  return reserved_by_flows() + tunnels * kPerTunnel + reserved_by_streams(streams, buffered);
+  constexpr size_t kPerDesertedStream = 2 << 10;
+  return reserved_by_flows() + tunnels * kPerTunnel +
+         reserved_by_streams(streams - deserted_streams, buffered) + deserted_bytes +
+         deserted_streams * kPerDesertedStream;
 }
 
 size_t Stats::reserved_by_streams(size_t count, size_t bytes) {
@@ -63,6 +66,8 @@ Stats& Stats::operator+=(const Stats& other) {
   large_seats += other.large_seats;
   in_line += other.in_line;
   buffered += other.buffered;
+  deserted_streams += other.deserted_streams;
+  deserted_bytes += other.deserted_bytes;
   in_flight += other.in_flight;
   taps_up = std::min(taps_up, other.taps_up);
   load = std::max(load, other.load);

@@ -143,6 +143,9 @@ struct Stats {
   size_t in_line = 0;
   // Read from destinations and not yet acknowledged by clients, or promised to clients as credit.
   size_t buffered = 0;
+  // The streams whose clients have gone for good, and the bytes that they have yet to deliver.
+  size_t deserted_streams = 0;
+  size_t deserted_bytes = 0;
   // Records that TCP holds until they are acknowledged.
   size_t in_flight = 0;
   // Of several shards, the least and the greatest.

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
@@ -134,7 +136,7 @@ TEST_F(AbsenceTest, AUserWhoHasGoneLeavesTheMemoryToOneWhoIsThere) {
   fleet.relays[0].max_megabytes = 4;
   context.settings = settings_of(fleet);
   for (int count = 0; count < 45; ++count) {
-    upload_to_a_hung_server();
+    connect();
   }
   wait(2min);
   EXPECT_EQ(resets(), 0);
@@ -149,8 +151,43 @@ TEST_F(AbsenceTest, AUserWhoHasGoneLeavesTheMemoryToOneWhoIsThere) {
   EXPECT_EQ(context.admission.absent_tunnels() + context.admission.placeless_tunnels(), 0);
 }
 
-TEST_F(AbsenceTest, TheLongestAbsentGoFirstAndThoseWithUndeliveredBytesLast) {
-  const FakeEgress::Peer& hung = upload_to_a_hung_server();
+TEST_F(AbsenceTest, OneWhoHasLeftUploadsBehindKeepsOnlyTheMemoryOfTheirBytes) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 5;
+  context.settings = settings_of(fleet);
+  for (int count = 0; count < 45; ++count) {
+    upload_to_a_hung_server();
+  }
+  client->leave();
+  exchange();
+  wait(2min);
+  EXPECT_GT(context.stats.reserved(), 45 * upload.size());
+  next_user();
+  for (int count = 0; count < 45; ++count) {
+    connect();
+    exchange();
+    ASSERT_EQ(client->ending(id), std::nullopt);
+  }
+  for (FakeEgress::Peer& peer : egress.peers | std::views::take(45)) {
+    read_on(peer);
+    EXPECT_TRUE(peer.received == upload && peer.got_fin);
+  }
+}
+
+TEST_F(AbsenceTest, BytesThatCameSinceTheLastReviewDoNotGiveWay) {
+  FakeEgress::Peer& peer = connect();
+  peer.room = 0;
+  wait(2min);
+  client->write(id, as_bytes("late"));
+  hear_record();
+  context.admission.set_descriptors(1);
+  new_user_asks();
+  read_on(peer);
+  EXPECT_EQ(as_text(peer.received), "late");
+}
+
+TEST_F(AbsenceTest, TheLongestAbsentGoFirstAndThoseWithUndeliveredBytesNever) {
+  FakeEgress::Peer& hung = upload_to_a_hung_server();
   next_user();
   const FakeEgress::Peer& earlier = connect();
   wait(1s);
@@ -158,7 +195,7 @@ TEST_F(AbsenceTest, TheLongestAbsentGoFirstAndThoseWithUndeliveredBytesLast) {
   const FakeEgress::Peer& later = connect();
   wait(2min);
   ptrdiff_t gone = 0;
-  for (const FakeEgress::Peer* next : {&earlier, &later, &hung}) {
+  for (const FakeEgress::Peer* next : {&earlier, &later}) {
     context.admission.set_descriptors(3 - gone);
     wait(1s);
     EXPECT_EQ(resets(), gone) << "nobody has asked";
@@ -166,6 +203,11 @@ TEST_F(AbsenceTest, TheLongestAbsentGoFirstAndThoseWithUndeliveredBytesLast) {
     EXPECT_TRUE(next->got_reset());
     EXPECT_EQ(resets(), ++gone);
   }
+  context.admission.set_descriptors(1);
+  new_user_asks();
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kDescriptorLimit);
+  read_on(hung);
+  EXPECT_TRUE(hung.received == upload);
 }
 
 TEST_F(AbsenceTest, ASlowReaderGetsAllOfAnAbsentUsersUploadThoughRoomIsShort) {

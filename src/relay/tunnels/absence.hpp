@@ -5,8 +5,8 @@
 
 namespace refract::relay {
 
-// Lasts while the user of a tunnel with streams is out of touch. Once the tunnel has delivered what
-// it can, it joins the shard's absentees.
+// Lasts while the user of a tunnel with streams is out of touch. While the tunnel holds no byte for
+// a destination, it is among the shard's absentees.
 class Absence {
  public:
   static constexpr Duration kReviewInterval = tunnel::StreamEnd::kPatience;
@@ -16,15 +16,15 @@ class Absence {
   Absence& operator=(const Absence&) = delete;
   ~Absence();
 
-  // `undelivered` is what the tunnel still holds for its destinations.
-  void review(size_t undelivered, Instant now);
+  void review(size_t undelivered);
+  // What the tunnel held for its destinations at the last review.
+  [[nodiscard]] size_t undelivered() const { return undelivered_; }
 
  private:
   Absentees& absentees_;
   Counted counted_;
   Absentees::Rank rank_;
   size_t undelivered_ = 0;
-  Instant moved_{};
 };
 
 }  // namespace refract::relay

@@ -63,6 +63,8 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       firm_streams_(context.admission.firm_streams(), 0),
+      deserted_streams_(context.stats.deserted_streams, 0),
+      deserted_bytes_(context.stats.deserted_bytes, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))),
       messenger_(context, *tunnel_, *this) {
@@ -222,7 +224,11 @@ void Session::update_gauges(Instant now) {
   if (!is_absent(now)) {
     absence_.reset();
   }
-  firm_streams_.set(absence_ ? 0 : count);
+  // Streams that only deliver what is left need no room for more.
+  const bool winds_up = absence_ && deserted(now);
+  deserted_streams_.set(winds_up ? count : 0);
+  deserted_bytes_.set(winds_up ? absence_->undelivered() : 0);
+  firm_streams_.set(winds_up || (absence_ && absence_->undelivered() == 0) ? 0 : count);
 }
 
 void Session::review_absence(Instant now) {
@@ -233,7 +239,12 @@ void Session::review_absence(Instant now) {
   for (const auto& [id, stream] : streams_) {
     undelivered += stream->undelivered();
   }
-  absence_->review(undelivered, now);
+  absence_->review(undelivered);
+}
+
+void Session::give_way(Instant now) {
+  review_absence(now);
+  absence_->undelivered() == 0 ? end() : update_gauges(now);
 }
 
 Instant Session::expiry() const {
@@ -454,6 +465,8 @@ void Session::end() {
   buffered_.set(0);
   counted_streams_.set(0);
   firm_streams_.set(0);
+  deserted_streams_.set(0);
+  deserted_bytes_.set(0);
   surplus_.set(0);
   placeless_.set(0);
   leaving_.set(0);

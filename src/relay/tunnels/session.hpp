@@ -65,6 +65,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   void serve(Instant now);
   // Its streams are reset, as if the relay had restarted.
   void end();
+  // The same for an absent user, unless bytes for a destination have come since the last review.
+  void give_way(Instant now);
   // Its work has thrown.
   void handle_failure(Instant /*now*/) override { end(); }
 
@@ -102,6 +104,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   Counted buffered_;
   Counted counted_streams_;
   Counted firm_streams_;
+  Counted deserted_streams_;
+  Counted deserted_bytes_;
   std::optional<Absence> absence_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;

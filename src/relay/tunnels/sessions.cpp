@@ -22,14 +22,12 @@ void Absentees::note_arrival(Instant now) {
   last_arrival_ = now;
 }
 
-std::optional<uint64_t> Absentees::first(bool holds_upload, Instant now) const {
+std::optional<uint64_t> Absentees::first(Instant now) const {
   const Instant spared_from = now < spared_until_           ? lull_began_
                               : last_arrival_ < now - kLull ? last_arrival_
                                                             : kNever;
-  const auto found = line.lower_bound({holds_upload, Instant::min()});
-  return found != line.end() && found->holds_upload == holds_upload && found->since <= spared_from
-             ? std::optional(found->tunnel)
-             : std::nullopt;
+  return !line.empty() && line.begin()->since <= spared_from ? std::optional(line.begin()->tunnel)
+                                                             : std::nullopt;
 }
 
 std::shared_ptr<Session> Sessions::find(uint64_t tunnel) const {
@@ -45,14 +43,13 @@ void Sessions::add(std::shared_ptr<Session> session) {
 void Sessions::make_room(absl::FunctionRef<bool()> lacks, Instant now,
                          std::optional<uint64_t> asker) {
   for (size_t ended = 0; ended < kMostStreamsEnded && lacks(); ++ended) {
-    auto absent = absentees_.first(false, now);
-    absent = absent ? absent : absentees_.first(true, now);
+    const auto absent = absentees_.first(now);
     if (!absent || absent == asker) {
       return;
     }
     const std::shared_ptr<Session> session = find(*absent);
     ended += session->tunnel()->stream_count();
-    session->end();
+    session->give_way(now);
   }
 }
 

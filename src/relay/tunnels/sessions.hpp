@@ -21,9 +21,8 @@ class Session;
 // The tunnels that may be ended to make room.
 class Absentees {
  public:
-  // Those that would cost a destination no byte go first, and among equals the longest absent.
+  // The longest absent goes first.
   struct Rank {
-    bool holds_upload = false;
     Instant since;
     uint64_t tunnel = 0;
 
@@ -33,7 +32,7 @@ class Absentees {
   // Some user has reached the shard. If none had for a while, the fault may not be theirs, so those
   // who fell silent meanwhile get time to come back.
   void note_arrival(Instant now);
-  [[nodiscard]] std::optional<uint64_t> first(bool holds_upload, Instant now) const;
+  [[nodiscard]] std::optional<uint64_t> first(Instant now) const;
 
   absl::btree_set<Rank> line;
 
@@ -58,7 +57,7 @@ class Sessions {
   void reseat(Seats& seats, Instant now);
   // For a user who is being refused memory or descriptors at this moment, and for no other cause:
   // ends absent users' tunnels, until it no longer `lacks` room. A user who is in touch loses
-  // nothing to another.
+  // nothing to another, and nobody a byte that the relay has acknowledged.
   void make_room(absl::FunctionRef<bool()> lacks, Instant now, std::optional<uint64_t> asker = {});
   // The same for a new user, unless it would be refused all the same.
   void make_room_for_user(Admission& admission, const Settings& settings, const IpAddress& source,
