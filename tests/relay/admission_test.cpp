@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/rig.hpp"
 #include "wire/backplane/load.hpp"
 
@@ -64,6 +65,13 @@ TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
                                           {1, 7100us}};
     admission.add_lag(lags.lower_bound(share)->second, 5s);
   });
+}
+
+TEST_F(AdmissionTest, EntriesOfEndedFlowsRaiseThePressureBeforeTheyRefuseFlows) {
+  while (!refusals().back()) {
+    ++stats.entries;
+  }
+  KNOWN_BUG(5403, { EXPECT_GT(admission.pressure(*settings), 1); });
 }
 
 TEST_F(AdmissionTest, FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes) {

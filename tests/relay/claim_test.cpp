@@ -1,5 +1,6 @@
 // When a relay claims a flow, and what it makes of each answer or of none.
 
+#include "known_bug.hpp"
 #include "relay/handoff_fixture.hpp"
 
 namespace refract::relay {
@@ -74,6 +75,28 @@ TEST_F(HandoffTest, NoClaimGoesToAGateThatHasMissedAPing) {
   rig.wait(2 * backplane::kPingInterval);
   talk.from_client(talk.request());
   expect_plain(Outcome::kNoGate);
+}
+
+// The decoy's answer has to pass the same stalled gate, so the race is still open.
+TEST_F(HandoffTest, AGateThatStallsBrieflyIsNotGivenUp) {
+  watch_from({1, 2, 3});
+  talk.handshake();
+  rig.silent = {Conversation::kGate};
+  rig.wait(2 * backplane::kPingInterval);
+  talk.from_client(talk.request());
+  rig.silent = {};
+  rig.wait(backplane::kPingInterval);
+  KNOWN_BUG(5602, { EXPECT_EQ(rig.stats()[Outcome::kNoGate], 0); });
+}
+
+TEST(NarrowBackplane, NoClaimGoesToAGateThatNoFullSegmentReaches) {
+  Rig rig;
+  rig.narrow = {Conversation::kGate};
+  rig.wait(3s);
+  ASSERT_EQ(rig.stats().narrow_taps, rig.narrow);
+  Conversation talk{rig};
+  talk.offer_in_time();
+  KNOWN_BUG(6001, { EXPECT_TRUE(rig.take<Claim>().empty()); });
 }
 
 TEST_F(HandoffTest, RuleCAGrantThatWaitedThroughAPauseIsAskedForAgain) {

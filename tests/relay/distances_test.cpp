@@ -163,6 +163,19 @@ TEST_F(DistancesTest, AWayThatHasGrownByLessThanItsJitterIsNotPlayedAtItsOldLeng
   KNOWN_BUG(141, { EXPECT_GT(played, 10200us); });
 }
 
+TEST_F(DistancesTest, AFlowOnABundlesLongerMemberIsNotPlayedBelowThatMembersTrip) {
+  Duration shortest = Duration::max();
+  for (int i = 0; i < 400; ++i) {
+    const Duration least = 10ms + i % 4 * 300us;
+    const Duration syn = trip(least, 100us);
+    const auto played = play(syn, trip(least, 100us));
+    if (i >= 100 && i % 4 == 3) {
+      shortest = std::min(shortest, played.value().delay);
+    }
+  }
+  KNOWN_BUG(5105, { EXPECT_GE(shortest, 10'800us); });
+}
+
 TEST_F(DistancesTest, TripsThatVaryByMoreAreAQueueWhichHidesNoLongerWay) {
   for (int i = 0; i < 255; ++i) {
     const Duration syn = trip(10ms, 3ms);

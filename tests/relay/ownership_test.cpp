@@ -1,5 +1,6 @@
 // When an owner keeps its flow, and when it falls silent: rule B above all.
 
+#include "known_bug.hpp"
 #include "relay/voice_fixture.hpp"
 
 namespace refract::relay {
@@ -131,6 +132,33 @@ TEST_P(OldFlow, IsGivenUpBeforeATapThatMissesItsRenewalsForgetsIt) {
 
 INSTANTIATE_TEST_SUITE_P(Ages, OldFlow,
                          testing::Combine(testing::Values(90, 110), testing::Bool()));
+
+// No route crosses the tap that is away, so no ordinary connection suffers.
+TEST_F(VoiceTest, AnOldFlowGoesOnOrIsClosedAsByItsDecoyWhenAnIdleTapIsAway) {
+  Rig heir(small_fleet(), 2);
+  heir.silent = {3};
+  inherit_after(2, heir, 0ms, 0, {110'000});
+  for (const uint16_t tap : {1, 2}) {
+    heir.send(tap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}});
+  }
+  heir.wait(backplane::kOwnRenewal - 1s);
+  ASSERT_TRUE(heir.take<backplane::Release>().empty());
+  heir.take(Kind::kEmit);
+  heir.wait(2s);
+  const bool is_dropped =
+      !heir.take<backplane::Release>().empty() && heir.take(Kind::kEmit).empty();
+  KNOWN_BUG(5104, { EXPECT_FALSE(is_dropped); });
+}
+
+TEST_F(VoiceTest, AGatesCableThatLosesPingsAndPacketsAlikeIsNoQueue) {
+  crypto::Random losses(1);
+  double most = 0;
+  for (const Instant end = rig.now + 5s; rig.now < end; rig.wait(1ms)) {
+    rig.silent = losses.unit() < 0.6 ? std::set{Conversation::kGate} : std::set<uint16_t>{};
+    most = std::max(most, rig.stats().pressure);
+  }
+  KNOWN_BUG(6002, { EXPECT_LT(most, 1); });
+}
 
 // A tap doubts the owner whenever a client repeats itself, which a censor can bring about.
 TEST_F(VoiceTest, AnOldFlowOutlivesATapsDoubtJustBeforeItsRenewal) {

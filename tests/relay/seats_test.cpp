@@ -130,6 +130,13 @@ TEST_F(SeatsTest, AUserWithNoStreamKeepsItsPlaceOnlyWhileItStaysInTouch) {
   EXPECT_EQ(has_left.turns, 0);
 }
 
+TEST_F(SeatsTest, AHostsStallsTakeNobodysLargeSeat) {
+  scarce = Seats::Scarce::kPunctuality;
+  add_users(12);
+  run(5s, [] { return 1.7; });
+  KNOWN_BUG(5601, { EXPECT_EQ(users[0].seat_size(), Size::kLarge); });
+}
+
 TEST_F(SeatsTest, AShardThatItsHostStopsServesItsLineAndSendsOthersAway) {
   scarce = Seats::Scarce::kPunctuality;
   add_users(12);

@@ -1,5 +1,6 @@
 // Relays are replaced by others with new ids, until a tap has known more than it has places.
 
+#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 #include "wire/error.hpp"
 
@@ -44,6 +45,16 @@ TEST_P(PeerPlaces, ThoseThatLeftLongAgoMakeRoom) {
     }
   }
   EXPECT_NE(shared().find_peer({2}), Shared::kNoPeer);
+}
+
+TEST_P(PeerPlaces, ATapTakesAFleetOfNearlyAsManyShardsAsItHasPlaces) {
+  fleet.relays.resize(150, fleet.relays[0]);
+  next_id = 3 + kFirstRelay;
+  for (config::Relay& each : fleet.relays) {
+    each.id = next_id++;
+    each.shards = 26;
+  }
+  KNOWN_BUG(5405, { EXPECT_NO_THROW(reconfigure()); });
 }
 
 TEST_P(PeerPlaces, ThoseWhoseFlowsMayLiveDoNot) {
