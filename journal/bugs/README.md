@@ -153,6 +153,14 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
+- [Bug 5104: the outage of a tap that no route crosses resets long flows (open)](open/5104-an-idle-taps-outage-resets-long-flows.md)
+- [Bug 5105: flows on a bundle's longer members are answered too soon (open)](open/5105-a-bundles-longer-member-is-answered-too-soon.md)
+- [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
+- [Bug 5405: a tap takes fewer shards than it has places (open)](open/5405-a-tap-takes-fewer-shards-than-promised.md)
+- [Bug 5601: a shard takes its host's stalls for load (open)](open/5601-a-shard-takes-stalls-for-load.md)
+- [Bug 5602: a gate that is 10 ms overdue is given up (open)](open/5602-a-stalled-gate-is-given-up.md)
+- [Bug 6001: behind a backplane that it knows to be too narrow, a relay still takes flows (open)](open/6001-a-narrow-backplane-hangs-the-flows-it-takes.md)
+- [Bug 6002: one tap's lossy cable makes an idle relay ration other route groups (open)](open/6002-one-lossy-cable-rations-other-groups.md)
 - [Bug 6100: a firewall that drops at the relay's device ends a stream in 8 s (open)](open/6100-a-drop-at-the-device-ends-a-stream-in-seconds.md)
 - [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
 
@@ -931,6 +939,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5400: users' UDP sockets took the resolver's ports (fixed)](fixed/5400-udp-sockets-took-the-resolvers-ports.md)
 - [Bug 5401: a new bundle filled a nearly idle relay (fixed)](fixed/5401-a-new-bundle-filled-the-relay.md)
 - [Bug 5402: after a drain or a short outage, a relay locked its own users out (fixed)](fixed/5402-a-resumed-relay-locked-its-users-out.md)
+- [Bug 5404: a tunnel buffered more than the manual's limit (the manual is corrected)](fixed/5404-a-tunnel-buffered-more-than-its-limit.md)
 - [Bug 5500: an upload beside a download waits for its ports (fixed)](fixed/5500-an-upload-waits-for-a-downloads-ports.md)
 - [Bug 5501: an upload that follows a download crawls (fixed)](fixed/5501-an-upload-after-a-download-crawls.md)
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
@@ -951,3 +960,5 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6180: luck ends the back-off from a station that refuses flows (fixed)](fixed/6180-a-lucky-decoy-ends-the-back-off.md)
 - [Bug 6181: a decoy's poor win rate never mends (fixed)](fixed/6181-a-poor-win-rate-never-mends.md)
+- [Bug 6200: a full relay dropped a silent user's acknowledged bytes (fixed)](fixed/6200-a-full-relay-dropped-a-silent-users-bytes.md)
+- [Bug 6201: a stop dropped a closed program's upload in silence (fixed in a terminal)](fixed/6201-a-stop-dropped-a-closed-programs-upload.md)

@@ -72,6 +72,7 @@ class Client : private Flow::Listener {
   size_t writable(StreamId id) { return streams_.writable(id); }
   void write(StreamId id, ByteView bytes, Instant now);
   void finish(StreamId id, Instant now);
+  [[nodiscard]] size_t unacknowledged(StreamId id) const { return streams_.unacknowledged(id); }
   [[nodiscard]] ByteView peek(StreamId id) const { return streams_.peek(id); }
   void consume(StreamId id, size_t count) { streams_.consume(id, count); }
   [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const {

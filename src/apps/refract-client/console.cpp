@@ -13,6 +13,8 @@
 
 #include "apps/refract-client/managed_transport.hpp"
 #include "io/client/state_folder.hpp"
+#include "io/library/boundary.hpp"
+#include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 
 namespace refract {
@@ -20,7 +22,6 @@ namespace {
 
 class Console {
  public:
-  // Further signals change nothing, since one stop often comes as two.
   void run(refract_settings settings, const std::function<void(const refract_client*)>& started) {
     settings.context = this;
     settings.on_log = log_to_console;
@@ -33,7 +34,10 @@ class Console {
       explain(error, settings);
     }
     started(client);
-    signals_.async_wait([](std::error_code, int) {});
+    signals_.async_wait([this, client](std::error_code, int) {
+      client->running.stop_after_uploads();
+      await_insistence(io::now() + kSameStop);
+    });
     io_.run();
     if (!refract_stop(client, &error)) {
       explain(error, settings);
@@ -41,6 +45,15 @@ class Console {
   }
 
  private:
+  // One stop often comes as two signals.
+  static constexpr Duration kSameStop = 500ms;
+
+  void await_insistence(Instant from) {
+    signals_.async_wait([this, from](std::error_code, int) {
+      io::now() < from ? await_insistence(from) : io_.stop();
+    });
+  }
+
   static void end_if_stopped(void* console, const refract_status* status) {
     if (status->state == REFRACT_STOPPED) {
       static_cast<Console*>(console)->io_.stop();

@@ -33,6 +33,9 @@ class Streams {
   size_t writable(StreamId id);
   void write(StreamId id, ByteView bytes, Instant now);
   void finish(StreamId id);
+  [[nodiscard]] size_t unacknowledged(StreamId id) const {
+    return streams_.at(id).tunnel().unacknowledged(streams_.at(id).id());
+  }
   [[nodiscard]] ByteView peek(StreamId id) const;
   void consume(StreamId id, size_t count);
   [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const;

@@ -30,6 +30,14 @@ void Loop::dispatch(client::Event event) {
   owner->handle_event(event.kind);
 }
 
+size_t Loop::unsent_uploads() const {
+  size_t total = 0;
+  for (const auto& [id, owner] : owners_) {
+    total += owner->unsent_upload();
+  }
+  return total;
+}
+
 void Loop::settle() {
   while (const auto event = core_.poll_event()) {
     dispatch(*event);

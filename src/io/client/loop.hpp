@@ -25,6 +25,8 @@ class Loop {
    public:
     virtual ~StreamOwner() = default;
     virtual void handle_event(client::Event::Kind kind) = 0;
+    // Bytes that have yet to leave, of a program that may have closed and so hears of no loss.
+    [[nodiscard]] virtual size_t unsent_upload() const { return 0; }
   };
 
   Loop(asio::io_context& io, client::Client& core, device::DirectRules rules,
@@ -41,6 +43,7 @@ class Loop {
     owners_[id] = std::move(owner);
   }
   void release(client::StreamId id) { owners_.erase(id); }
+  [[nodiscard]] size_t unsent_uploads() const;
 
   // Every handler that has called the core ends with this.
   void settle();

@@ -79,6 +79,16 @@ void ProxyConnection::handle_event(Kind kind) {
   turn();
 }
 
+size_t ProxyConnection::unsent_upload() const {
+  const size_t unsent =
+      ready_ && !port_ ? loop_.router().unacknowledged(*stream_) + program_.backlog() : 0;
+  if (unsent == 0 || !has_finished()) {
+    return 0;
+  }
+  const tunnel::Connection::Insight program = program_.insight();
+  return program.unread && !program.closed ? 0 : unsent;
+}
+
 void ProxyConnection::handle_news() {
   turn();
   loop_.settle();

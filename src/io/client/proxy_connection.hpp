@@ -23,6 +23,7 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
 
  private:
   void handle_event(client::Event::Kind kind) override;
+  [[nodiscard]] size_t unsent_upload() const override;
   void handle_news() override;
 
   // Does all that can be done now, and waits for more. An exception resets this connection alone.

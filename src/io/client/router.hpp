@@ -30,6 +30,10 @@ class Router {
   Id open(device::Entrance entrance, const tunnel::Destination& destination, Instant now);
   size_t writable(Id id);
   void write(Id id, ByteView bytes, Instant now);
+  // What a ready stream has written, and no relay has yet.
+  [[nodiscard]] size_t unacknowledged(Id id) const {
+    return is_direct(id) ? 0 : core_.unacknowledged(id);
+  }
   [[nodiscard]] ByteView peek(Id id) const;
   void consume(Id id, size_t count);
   [[nodiscard]] std::optional<tunnel::Ending> ending(Id id) const;

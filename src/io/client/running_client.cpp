@@ -106,6 +106,8 @@ void RunningClient::post(Call call) {
   }
 }
 
+void RunningClient::stop_after_uploads() { post(&Service::leave_after_uploads); }
+
 void RunningClient::handle_network_change() { post(&Service::handle_network_change); }
 
 void RunningClient::set_daily_cap(std::optional<uint64_t> bytes) {

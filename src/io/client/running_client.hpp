@@ -25,6 +25,8 @@ class RunningClient {
   ~RunningClient();
 
   [[nodiscard]] const std::optional<Endpoint>& proxy() const { return proxy_; }
+  // It stops by itself once closed programs' uploads have left, or stand still.
+  void stop_after_uploads();
   void handle_network_change();
   void set_daily_cap(std::optional<uint64_t> bytes);
   // Takes over one end of a TCP connection on IPv4's loopback, and serves it as the proxy would.

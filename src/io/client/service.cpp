@@ -36,6 +36,8 @@ constexpr Duration kNoteInterval = 5s;
 constexpr Duration kAcceptRetry = 100ms;
 // Enough to start a visit that tells the relay, if none under way has room.
 constexpr Duration kStopInterval = 20ms;
+// Longer than an upload pauses between two visits.
+constexpr Duration kLongestUploadStall = 20s;
 constexpr size_t kMostThroughDevice = 2048;
 
 nlohmann::ordered_json flow_line(const DecoySocket& socket, const client::FlowReport& report) {
@@ -157,10 +159,24 @@ class AsioService final : public Service, private client::Host {
   // A relay that is not told takes this for an outage, and keeps the destinations waiting. Our
   // end resets the programs, so it waits for the relay to deliver no more of theirs.
   void take_leave() override {
+    if (stop_by_ != kNever) {
+      return;
+    }
+    if (const size_t unsent = loop_.unsent_uploads(); unsent > 0) {
+      log_warning("stopping with at least {} bytes unsent, of programs that have closed", unsent);
+    }
     stop_by_ = now() + kLongestStop;
     core_.leave(now());
     loop_.settle();
     await_farewell();
+  }
+
+  void leave_after_uploads() override {
+    if (const size_t unsent = loop_.unsent_uploads(); unsent > 0) {
+      log_info("first sending {} bytes of programs that have closed. Stop again to drop those",
+               unsent);
+    }
+    await_uploads(0, now());
   }
 
   void handle_network_change() override {
@@ -209,6 +225,17 @@ class AsioService final : public Service, private client::Host {
     }
     accept();
     return from_asio(acceptor.local_endpoint());
+  }
+
+  void await_uploads(size_t before, Instant moved) {
+    const size_t unsent = loop_.unsent_uploads();
+    moved = unsent != before ? now() : moved;
+    if (unsent == 0 || now() - moved >= kLongestUploadStall) {
+      take_leave();
+      return;
+    }
+    uploads_due_.expires_after(5 * kStopInterval);
+    uploads_due_.async_wait([=, this](std::error_code) { await_uploads(unsent, moved); });
   }
 
   void await_farewell() {
@@ -408,6 +435,7 @@ class AsioService final : public Service, private client::Host {
   std::list<Listener> listeners_;
   asio::steady_timer notes_due_{io_};
   asio::steady_timer stop_due_{io_};
+  asio::steady_timer uploads_due_{io_};
   Instant stop_by_ = kNever;
   absl::btree_map<client::SocketId, std::shared_ptr<DecoySocket>> sockets_;
   std::ofstream flow_log_;

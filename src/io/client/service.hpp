@@ -27,6 +27,8 @@ class Service {
   virtual void run() = 0;
 
   virtual void take_leave() = 0;
+  // The same, but first serves on for as long as the uploads of closed programs move.
+  virtual void leave_after_uploads() = 0;
   virtual void handle_network_change() = 0;
   virtual void set_daily_cap(std::optional<uint64_t> bytes) = 0;
   // Serves a connection from within the process, as the proxy would with no password.
