@@ -64,7 +64,7 @@ groups:
         annotations:
           summary: "A warden keeps the link of {{ $labels.tap }} closed, so the carrier has one link fewer. Mend that tap, or resume it."
       - alert: RefractLinkTakenBack
-        expr: refract_warden_link{state="taken_back"} == 1
+        expr: max by (tap) (refract_warden_link{state="taken_back"} == 1 or increase(refract_warden_take_backs_total[15m]) > 0)
         annotations:
           summary: "The carrier has taken the link of {{ $labels.tap }} back, and decoys may be heard on it. Give that tap its backplane, or route traffic off it."
       - alert: RefractBackplaneTooNarrow

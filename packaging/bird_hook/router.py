@@ -42,7 +42,8 @@ class _Link:
     # It has been seen closed, and the neighbour will have followed by then.
     closed_from: float = math.inf
     needs_filtering: bool = False
-    hazard_seen_at: float = -math.inf
+    # Every survey since has found it up, and with no hazard.
+    harmless_since: float = math.inf
     orders_since_asked: int = 0
     survey_advice: str = ""
     advice: str = ""
@@ -82,7 +83,6 @@ class Router:
         self._links = {each.tap: _Link(each, self._memory.links[each.tap], now, sound_at=now)
                        for each in self.settings.links}
         for link in self._links.values():
-            link.hazard_seen_at = -math.inf if link.saved.hazard == UNSEEN else now
             # An earlier run may have promised that.
             link.promised_until = now + PROMISE_SECONDS * (link.saved.state != OPEN)
         self._unfiltered = set(self._links)
@@ -156,7 +156,7 @@ class Router:
             self.hang_up()
 
     def _set_hazard(self, link: _Link, hazard: str) -> None:
-        link.hazard_seen_at = time.monotonic()
+        link.harmless_since = math.inf
         if link.saved.hazard in ("", UNSEEN):
             logging.warning("%s cannot be kept closed: %s", link.tap, hazard)
             link.saved.hazard = hazard
@@ -216,8 +216,8 @@ class Router:
             if other.is_closed and other.orders_since_asked > _MISSED_TURNS * len(self._links):
                 return (f"the link of {other.tap} is still closed, and this warden does not list"
                         " it; list it again, or have the carrier take it out of its settings")
-        is_lasting = time.monotonic() > link.sound_at + _START_SECONDS
-        return link.saved.hazard or link.advice * is_lasting
+        advice = link.advice * (time.monotonic() > link.sound_at + _START_SECONDS)
+        return "; ".join(filter(None, (link.saved.hazard, advice)))
 
     def _status(self, link: _Link, refusal: str) -> str:
         deadline = time.monotonic() + _ANSWER_SECONDS
@@ -269,11 +269,13 @@ class Router:
         link.survey_advice = finding.advice
         if finding.hazard:
             self._set_hazard(link, finding.hazard)
-        elif not finding.was_up and link.saved.hazard != UNSEEN:
+        elif not finding.was_up:
+            link.harmless_since = math.inf
+        else:
+            link.harmless_since = min(link.harmless_since, now := time.monotonic())
             # Another protocol may take a while to bring its routes back.
-            link.hazard_seen_at = time.monotonic()
-        elif finding.was_up and time.monotonic() > link.hazard_seen_at + _START_SECONDS:
-            link.saved.hazard = ""
+            if link.saved.hazard == UNSEEN or now > link.harmless_since + _START_SECONDS:
+                link.saved.hazard = ""
 
     def _take_back(self, link: _Link, is_by_hand: bool = False) -> None:
         self.hang_up()

@@ -7,7 +7,6 @@ most. No answer `closed` rests on it.
 import queue
 import threading
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 from ipaddress import ip_address
 from typing import Iterator
@@ -83,6 +82,8 @@ class Survey:
         while True:
             began = time.monotonic()
             for link in self._links:
-                with suppress(Refusal):  # The link's status meets it too.
+                try:
                     self._examine(link)
+                except Refusal as refusal:
+                    self._findings.put(Finding(link.tap, False, "", str(refusal)))
             time.sleep(max(_PAUSE_SECONDS, 9 * (time.monotonic() - began)))

@@ -41,6 +41,8 @@ NOBODY = {WON: ENDS, FOLLOWED: ENDS, TAKEN: ENDS}
     ({'refract_relay_tap_silent{tap="a"}': "1x420", 'refract_warden_stands_in{tap="a"}': "1x420",
       'refract_warden_link{tap="a", state="closed"}': "1x420"}, ["LinkHeldClosed"]),
     ({'refract_warden_link{tap="a", state="taken_back"}': "1x420"}, ["LinkTakenBack"]),
+    ({'refract_warden_take_backs_total{tap="a"}': "0x410 1x10"}, ["LinkTakenBack"]),
+    ({'refract_warden_take_backs_total{tap="a"}': "0x10 1x410"}, []),
 ])
 def test_each_trouble_fires_its_own_alerts_and_no_other(tmp_path, changes, alerts):
     check = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "7h",

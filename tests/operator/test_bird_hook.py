@@ -167,7 +167,7 @@ def test_what_rules_a_closing_out_is_said_before_any_fault(tmp_path):
         good = pair.settings.read_text()
         for old, new, answer in (("1.ctl", "none", "unknown down BIRD does not answer at .*"),
                                  ("eth1", "eht1", "unknown down the router has no interface eht1"),
-                                 ("eth1", "lo", "open up the neighbour of tap1_.* is not on lo"),
+                                 ("eth1", "lo", "open up the neighbour of tap1_.* is not on lo.*"),
                                  ("tap1_6", "x", "unknown down BIRD has no protocol x")):
             pair.settings.write_text(good.replace(old, new))
             pair.start_hook()

@@ -35,4 +35,7 @@ One BFD packet could then have a sound tap's users reset ([bug 1601](../fixed/16
 **What is left.** Silence proves nothing: a link may carry only the way back, or the routes may have left a sound one, through which flows go on.
 The gate and the owner then have the same input as if a censor held the flow's packets. Only probes to a host on the clients' side could tell, and a tap sends nothing of its own on its link.
 
+**A warden's word does not settle it.** Its hook says `down` whenever a link's sessions are down, and the router at the other end can bring that about while frames still pass. The hook's tests do just that, with `disable`.
+To reset a gate's flows on that word would be bug 1601 again, for whoever holds that router. The briefing also has no field for it. It was not built.
+
 **Test.** `AbsentGate.*` for the owner's side. `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail.
