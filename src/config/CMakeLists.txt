@@ -1,5 +1,5 @@
-add_library(refract_bundle STATIC bundle.cpp bundle_body.cpp bundle_text.cpp catalogue.cpp
-            invitation.cpp)
+add_library(refract_bundle STATIC bundle.cpp bundle_body.cpp bundle_message.cpp bundle_text.cpp
+            catalogue.cpp invitation.cpp)
 target_link_libraries(refract_bundle PUBLIC refract_crypto ZLIB::ZLIB PkgConfig::brotli)
 
 if(REFRACT_STATION)

@@ -12,6 +12,7 @@ namespace refract::config {
 
 inline constexpr std::string_view kScheme = "refract:";
 inline constexpr std::string_view kLinkScheme = "refract://";
+inline constexpr std::string_view kBase32Digits = "abcdefghijklmnopqrstuvwxyz234567";
 
 std::string to_base32(ByteView bytes);
 // Throws BundleError, which calls the text a `noun`, at any other character.
@@ -21,9 +22,9 @@ Bytes from_base32(std::string_view text, std::string_view noun);
 std::string cleaned(std::string_view text);
 
 // The bundle or invitation in a copied message, without any greeting, signature, or headers between
-// its parts. Nothing if the start of none stands out. Throws BundleError if there are two that
+// its parts. If no reading of it has a good signature, this is one whose flaw open_bundle() can
+// name, or nothing if the start of none stands out. Throws BundleError if there are two that
 // differ.
-// This only guesses, and the bundle's signature shows whether it was right.
 std::optional<std::string> bundle_within(std::string_view message);
 
 }  // namespace refract::config

@@ -66,6 +66,63 @@ TEST(Invitation, IsFoundInACopiedMessage) {
               refuses("more than one"));
 }
 
+std::string wrapped(std::string_view text, size_t width, std::string_view between = "\n") {
+  return absl::StrJoin(absl::StrSplit(std::string(text), absl::ByLength(width)),
+                       std::string(between));
+}
+
+TEST(Invitation, IsFoundWhereverItsLinesAreBroken) {
+  const std::string link = sign_invitation(sample(), kSigningKey);
+  for (size_t offset = 0; offset < 72; ++offset) {
+    for (const char* after : {". See you!", " see you\nMina"}) {
+      const std::string message = wrapped(std::string(offset, '.') + link + after, 72, "\r\n> ");
+      ASSERT_EQ(bundle_within(message), link + "\n") << message;
+    }
+  }
+  for (size_t width = 1; width < 100; ++width) {
+    ASSERT_EQ(bundle_within("Hello " + wrapped(link, width) + ".\nBye"), link + "\n") << width;
+  }
+}
+
+TEST(Invitation, IsFoundInPartsBelowTheirSendersName) {
+  const std::string link = sign_invitation(sample(), kSigningKey);
+  for (size_t size = link.size() / 3; size < link.size(); ++size) {
+    for (const std::string label : {"Masha\n", "Masha Petrova\nToday at 14:27\n", "Masha: "}) {
+      std::string plain, narrow;
+      for (size_t at = 0; at < link.size(); at += size) {
+        plain += label + link.substr(at, size) + "\n";
+        const size_t own_lines = label.rfind('\n') + 1;
+        narrow += label.substr(0, own_lines) +
+                  wrapped(label.substr(own_lines) + link.substr(at, size), 72) + "\n";
+      }
+      ASSERT_EQ(bundle_within(plain + "Mina\nthanks"), link + "\n") << plain;
+      ASSERT_EQ(bundle_within(narrow + "Mina\nthanks"), link + "\n") << narrow;
+    }
+  }
+}
+
+TEST(Invitation, AHugeMessageThatHoldsNoneIsRefused) {
+  const std::string start = sign_bundle(sample(), kSigningKey).substr(0, 60);
+  for (const std::string& piece :
+       {start + std::string(40, 'a') + " ", start + " a b ", std::string("refract: ")}) {
+    std::string message;
+    while (message.size() < kMaxMailedBundle / 8) {
+      message += piece;
+    }
+    EXPECT_THROW(open_bundle(bundle_within(message).value_or("")), BundleError);
+  }
+}
+
+TEST(Invitation, AQuoteOfItsStartIsNoSecondOne) {
+  const std::string link = sign_invitation(sample(), kSigningKey);
+  const std::string quote = "> " + link.substr(0, 80) + "…\nHere it is again:\n";
+  EXPECT_EQ(bundle_within(quote + link), link + "\n");
+  EXPECT_EQ(bundle_within(link + "\n" + quote), link + "\n");
+  const std::string another = sign_invitation(sample(), crypto::Key{77});
+  EXPECT_THAT([&] { bundle_within(link + "\n" + another.substr(0, 80)); },
+              refuses("more than one"));
+}
+
 TEST(Invitation, SaysWhetherItIsCutOffOrAltered) {
   const std::string link = sign_invitation(sample(), kSigningKey);
   for (size_t i = kLinkScheme.size(); i < link.size(); ++i) {
