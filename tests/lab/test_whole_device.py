@@ -14,7 +14,7 @@ from test_datagrams import carry
 from test_proxy import LEAKY_PAGE
 from test_stream_ends import Story, read
 
-from lab import device, fleet, network, session
+from lab import device, faults, fleet, network, session
 from lab.capture import Recorder
 from lab.datagrams import Plain, Proxied
 from lab.device import SCRIPT, remove_proxy, start
@@ -30,7 +30,7 @@ COULD_NOT_CONNECT = 7
 
 @pytest.fixture(scope="module")
 def lab():
-    with session.running("whole", Options(taps=1, relays=1, clients=7)) as running:
+    with session.running("whole", Options(taps=1, relays=1, clients=8)) as running:
         yield running
 
 
@@ -257,6 +257,29 @@ def test_the_device_holds_as_many_connections_as_it_should_and_refuses_the_next(
         with pytest.raises(ConnectionRefusedError):
             dial(None)
     lab.stop(host, "crowded")
+
+
+def test_a_lost_relay_resets_more_connections_than_the_devices_queue_holds(lab, folder):
+    host, site = lab.plan.clients[7], (lab.plan.origin.ipv4, 8003)
+    remove_proxy(lab, host)
+    start(lab, host, folder, "queued")
+    with ExitStack() as held:
+        with lab.inside("origin"):
+            listener = held.enter_context(socket.create_server(site))
+        listener.settimeout(PATIENCE)
+        programs = []
+        for _ in range(40):
+            with lab.inside(host):
+                programs.append(held.enter_context(socket.create_connection(site, PATIENCE)))
+            held.enter_context(listener.accept()[0]).send(b"!")
+            assert programs[-1].recv(1) == b"!"
+        lab.output(host, "ip link set refract0 txqueuelen 16".split())
+        faults.kill(lab, lab.plan.relays[0])
+        faults.restart(lab, lab.plan.relays[0])
+        for program in programs:
+            with pytest.raises(ConnectionResetError):
+                program.recv(1)
+    lab.stop(host, "queued")
 
 
 def test_an_unprivileged_client_is_sent_its_device(lab, folder):

@@ -166,7 +166,11 @@ class DeviceService : private device::Host {
       socket.close(ignored);
       return;
     }
-    const auto ended = [this, peer] { core_.release(peer.port, now()); };
+    const auto ended = [this, peer] {
+      core_.release(peer.port, now());
+      // A lost relay ends all connections in one turn, and nothing would repeat a lost reset.
+      tun_->make_room();
+    };
     if (accepted->stream) {
       std::make_shared<ProxyConnection>(loop_, std::move(socket), "", ended)
           ->take_over(*accepted->stream, accepted->ends.program, accepted->ends.target);

@@ -26,6 +26,8 @@ class Tun {
   virtual ~Tun() = default;
   // A packet that the kernel does not take is lost.
   virtual void write(ByteView packet) = 0;
+  // Takes a few packets out of the kernel's queue now, which may hold only 500. They arrive later.
+  virtual void make_room() = 0;
 };
 
 }  // namespace refract::io

@@ -10,6 +10,7 @@
 
 #include <asio/local/stream_protocol.hpp>
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
 #include <cstring>
 
 namespace refract::io {
@@ -39,6 +40,20 @@ class LinuxTun : public Tun {
     device_.write_some(asio::buffer(packet.data(), packet.size()), lost);
   }
 
+  void make_room() override {
+    constexpr int kMostAtOnce = 4;
+    for (int count = 0; count < kMostAtOnce; ++count) {
+      std::error_code none;
+      const size_t size = device_.read_some(asio::buffer(spare_buffer_), none);
+      if (none) {
+        return;
+      }
+      asio::post(
+          device_.get_executor(),
+          [this, packet = to_bytes(ByteView(spare_buffer_).first(size))] { arrived_(packet); });
+    }
+  }
+
  private:
   void await_packet() {
     device_.async_read_some(asio::buffer(buffer_), [this](std::error_code error, size_t size) {
@@ -55,6 +70,8 @@ class LinuxTun : public Tun {
   std::function<void(ByteView)> arrived_;
   std::function<void()> removed_;
   Bytes buffer_ = Bytes(64 << 10);
+  // The other may hold a packet that has yet to arrive.
+  Bytes spare_buffer_ = buffer_;
 };
 
 }  // namespace
