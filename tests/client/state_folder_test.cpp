@@ -48,13 +48,17 @@ TEST_F(StateFolderTest, PinsTheFirstPublisherAndRefusesOlderBundles) {
   EXPECT_EQ(admitting(bundle(6))().serial, 6);
 }
 
-// Deleting that file would forget the publisher.
-TEST_F(StateFolderTest, CallsABundleDamagedOnlyOnceItHasReadIt) {
+TEST_F(StateFolderTest, ForgetsThePublisherOnlyOnceItHasReadADamagedBundle) {
   create_directory(path_ / "given.bundle");
   EXPECT_THAT(admitting(bundle(5)), ThrowsMessage<Error>(testing::StartsWith("cannot read")));
   std::filesystem::remove(path_ / "given.bundle");
-  write_file(path_ / "given.bundle", "something else");
-  EXPECT_THAT(admitting(bundle(5)), ThrowsMessage<Error>(HasSubstr("is damaged")));
+  write_file(path_ / "given.bundle", bundle(5).substr(0, 99));
+  write_file(path_ / "unasked/given.bundle", bundle(5).substr(0, 99));
+  EXPECT_FALSE(state_.has_publisher());
+  EXPECT_THROW(RunningClient({.state = path_ / "unasked", .bundle = bundle(5)}),
+               RunningClient::Unconfirmed);
+  EXPECT_EQ(admitting(bundle(5))().serial, 5);
+  EXPECT_THAT(admitting(bundle(6, 2)), ThrowsMessage<Error>(HasSubstr("publisher")));
 }
 
 TEST_F(StateFolderTest, ARefreshOutlivesTheUsersOwnCopy) {

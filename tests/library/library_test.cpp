@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <asio/ip/tcp.hpp>
 #include <condition_variable>
@@ -295,6 +296,28 @@ TEST_F(Library, NoSocketPassesToAChild) {
   }
   EXPECT_GE(connected, 4) << "the proxy, both ends of the stream, and a flow";
   close(stream);
+}
+
+TEST_F(Library, AForkedChildKeepsNoResetNoPortAndNoLock) {
+  settings_.listen = "127.0.0.1:1080";
+  ASSERT_TRUE(start()) << error_.message;
+  asio::ip::tcp::socket program(io_);
+  program.connect({asio::ip::address_v4::loopback(), 1080});
+  std::array<char, 3> greeting{5, 1, 0};
+  program.send(asio::buffer(greeting));
+  program.receive(asio::buffer(greeting));
+
+  const pid_t child = fork();
+  if (child == 0) {
+    sleep(2 * kPatience / 1s);
+    _exit(0);
+  }
+  stop();
+  pollfd asked{.fd = program.native_handle(), .events = POLLIN};
+  EXPECT_EQ(poll(&asked, 1, kPatience / 1ms), 1);
+  EXPECT_TRUE(start()) << error_.message;
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 TEST_F(Library, ASocketThatIsNotProtectedIsNotUsed) {

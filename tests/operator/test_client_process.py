@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import pairwise, takewhile
 
 import pytest
@@ -160,6 +160,17 @@ def test_a_silent_resolver_holds_up_no_stop_with_only_ipv6(command, tmp_path):
             resolver.recv(512)
             process.terminate()
             assert process.wait(25) == 0
+
+
+def test_a_log_that_nobody_reads_holds_up_no_stop(command, decoys, tmp_path):
+    with client(command, tmp_path) as process:
+        assert any("CONNECT proxy at" in line for line in process.stdout)
+        with open(f"/proc/{process.pid}/fd/2", "wb", 0) as log, suppress(BlockingIOError):
+            os.set_blocking(log.fileno(), False)
+            while True:
+                os.write(log.fileno(), b"\n")
+        process.terminate()
+        assert process.wait(60) == 0
 
 
 def test_a_taken_port_for_direct_sites_does_not_stop_the_client(command, decoys, tmp_path):

@@ -7,6 +7,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
+#include <atomic>
 #include <csignal>
 #include <iostream>
 #include <thread>
@@ -19,6 +20,8 @@
 
 namespace refract {
 namespace {
+
+std::atomic<bool> is_stopping = false;
 
 class Console {
  public:
@@ -39,7 +42,7 @@ class Console {
       await_insistence(io::now() + kSameStop);
     });
     io_.run();
-    if (!refract_stop(client, &error)) {
+    if (!stop_client(client, &error)) {
       explain(error, settings);
     }
   }
@@ -136,7 +139,20 @@ void serve_tor(const ManagedTransport& tor, const Arguments& arguments, Settings
 }  // namespace
 
 void log_to_console(void* /*context*/, int level, const char* line) {
+  // A stop waits for this call, and a parent may have left our pipe unread.
+  while (!io::os::await_room_for_errors(is_stopping ? 0ms : 100ms)) {
+    if (is_stopping) {
+      return;
+    }
+  }
   spdlog::log(level == REFRACT_LOG_INFO ? spdlog::level::info : spdlog::level::warn, "{}", line);
+}
+
+bool stop_client(refract_client* client, refract_error* error) {
+  is_stopping = true;
+  const bool had_worked = refract_stop(client, error);
+  is_stopping = false;
+  return had_worked;
 }
 
 void run_in_console(const Arguments& arguments) {

@@ -63,9 +63,15 @@ void ServedSocket::wake_by(Instant deadline) {
 }
 
 void ServedSocket::hang_up() {
-  std::error_code ignored;
-  socket_.close(ignored);
+  close();
   timer_.cancel();
+}
+
+void ServedSocket::close() {
+  if (std::error_code ignored; socket_.is_open()) {
+    os::end_despite_copies(static_cast<int>(socket_.native_handle()));
+    socket_.close(ignored);
+  }
 }
 
 }  // namespace refract::io

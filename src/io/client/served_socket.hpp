@@ -12,7 +12,7 @@ namespace refract::io {
 // for as long as it waits, or until hang_up().
 class ServedSocket : public std::enable_shared_from_this<ServedSocket> {
  public:
-  virtual ~ServedSocket() = default;
+  virtual ~ServedSocket() { close(); }
 
  protected:
   struct Wants {
@@ -37,6 +37,7 @@ class ServedSocket : public std::enable_shared_from_this<ServedSocket> {
 
  private:
   virtual void handle_news() = 0;
+  void close();
   void await(ProgramSocket& connection, asio::socket_base::wait_type what, bool& waiting);
 
   asio::ip::tcp::socket socket_;

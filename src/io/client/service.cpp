@@ -65,6 +65,7 @@ size_t descriptors_for_programs() {
 
 struct Listener {
   Listener(asio::io_context& io, Entrance to) : acceptor(io), retry(io), entrance(to) {}
+  ~Listener() { os::end_despite_copies(handle_of(acceptor)); }
 
   asio::ip::tcp::acceptor acceptor;
   asio::steady_timer retry;

@@ -86,6 +86,7 @@ void delete_clients_files(const Path& folder, const Path& part) {
   }
 }
 
+// A damaged one counts as none.
 std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
     return std::nullopt;
@@ -94,7 +95,8 @@ std::optional<config::Bundle> stored_bundle(const Path& path) {
   try {
     return config::open_bundle(text);
   } catch (const Error& error) {
-    throw Error("{} is damaged ({}), and can be deleted", path.string(), error.what());
+    log_warning("{} is damaged ({}). It is left out", path.string(), error.what());
+    return std::nullopt;
   }
 }
 
@@ -163,7 +165,7 @@ StateFolder::StateFolder(const Path& path) : path_(absolute(path)) {
   }
 }
 
-StateFolder::~StateFolder() { close(lock_); }
+StateFolder::~StateFolder() { os::unlock_folder(lock_); }
 
 Path StateFolder::default_path() {
   if (const auto home = os::state_home()) {
@@ -237,7 +239,9 @@ std::optional<config::Bundle> StateFolder::replaced_by(std::string_view text) co
   return last.serial < serial ? std::optional(last) : std::nullopt;
 }
 
-bool StateFolder::has_publisher(const Path& folder) { return exists(folder / kGiven); }
+bool StateFolder::has_publisher(const Path& folder) {
+  return stored_bundle(folder / kGiven).has_value();
+}
 
 std::string StateFolder::unpin() const {
   std::string text = given_bundle();
@@ -259,8 +263,6 @@ void StateFolder::wipe() const {
 }
 
 std::string StateFolder::given_bundle() const {
-  // It names the file if that is damaged.
-  stored_bundle(path_ / kGiven);
   return read_file(path_ / kGiven, config::kMaxMailedBundle);
 }
 

@@ -36,6 +36,7 @@ class StateFolder {
   void check(const config::Bundle& offered, WallTime now) const;
   // The bundle that has been in use, if `text` is newer. Only until that is admitted.
   [[nodiscard]] std::optional<config::Bundle> replaced_by(std::string_view text) const;
+  // Not if its bundle is damaged. The next is then a first one, which the user must confirm.
   [[nodiscard]] bool has_publisher() const { return has_publisher(path_); }
   static bool has_publisher(const Path& folder);
   // After this, admit() takes any publisher. Returns the text for pin() to undo it with.

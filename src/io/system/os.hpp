@@ -28,6 +28,8 @@ bool rename_over(const std::filesystem::path& from, const std::filesystem::path&
 bool sync_folder(const std::filesystem::path& folder);
 // Holds until the descriptor is closed. EWOULDBLOCK says that someone else has it.
 int lock_folder(const std::filesystem::path& folder);
+// Closes such a lock. It ends though a forked child has a copy.
+void unlock_folder(int lock);
 // Where this user's programs keep their state, if the environment says.
 std::optional<std::filesystem::path> state_home();
 std::filesystem::path program_folder();
@@ -52,6 +54,9 @@ void block_signals();
 std::vector<int> stop_signals();
 // Whether a question on standard error would be seen, and could be answered.
 bool has_terminal();
+// Waits up to so long until a line to standard error would not block. True if the system cannot
+// tell.
+bool await_room_for_errors(Duration longest);
 // By a clock that goes on while the machine sleeps, and that nobody sets.
 Duration time_since_boot();
 
@@ -78,6 +83,9 @@ ptrdiff_t send(int socket, ByteView bytes);
 bool send_fin(int socket);
 // From now on, closing it is no reset.
 void close_cleanly(int socket);
+// Call it before closing. If that would reset the socket or stop its listening, this does so at
+// once, though a forked child has a copy.
+void end_despite_copies(int socket);
 size_t waiting_bytes(int socket);
 // How long ago its last bytes arrived, or zero if the system does not say.
 Duration time_since_input(int socket);

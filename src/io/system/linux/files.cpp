@@ -50,6 +50,11 @@ int lock_folder(const Path& folder) {
   return lock;
 }
 
+void unlock_folder(int lock) {
+  flock(lock, LOCK_UN);
+  close(lock);
+}
+
 std::optional<Path> state_home() {
   if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0') {
     return state;

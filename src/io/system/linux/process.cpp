@@ -1,4 +1,5 @@
 #include <malloc.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -78,5 +79,10 @@ Duration time_since_boot() {
 
 // A job in the background would be stopped if it read.
 bool has_terminal() { return isatty(STDERR_FILENO) != 0 && tcgetpgrp(STDIN_FILENO) == getpgrp(); }
+
+bool await_room_for_errors(Duration longest) {
+  pollfd asked{.fd = STDERR_FILENO, .events = POLLOUT};
+  return poll(&asked, 1, static_cast<int>(longest / 1ms)) > 0;
+}
 
 }  // namespace refract::io::os

@@ -106,6 +106,20 @@ bool send_fin(int socket) { return shutdown(socket, SHUT_WR) == 0; }
 
 void close_cleanly(int socket) { set_option(socket, SOL_SOCKET, SO_LINGER, linger{}); }
 
+void end_despite_copies(int socket) {
+  linger lingers{};
+  int listens = 0;
+  socklen_t size = sizeof lingers;
+  getsockopt(socket, SOL_SOCKET, SO_LINGER, &lingers, &size);
+  size = sizeof listens;
+  getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size);
+  if (listens != 0 || (lingers.l_onoff != 0 && lingers.l_linger == 0)) {
+    // This runs tcp_disconnect(), as the last close would.
+    const sockaddr nowhere{.sa_family = AF_UNSPEC};
+    std::ignore = connect(socket, &nowhere, sizeof nowhere);
+  }
+}
+
 size_t waiting_bytes(int socket) { return count(socket, FIONREAD); }
 
 // The kernel's count outlasts a reset.

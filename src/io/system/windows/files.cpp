@@ -55,6 +55,8 @@ int lock_folder(const Path& folder) {
   return lock;
 }
 
+void unlock_folder(int lock) { _close(lock); }
+
 std::optional<Path> state_home() {
   const wchar_t* local = _wgetenv(L"LOCALAPPDATA");
   return local != nullptr && *local != L'\0' ? std::optional<Path>(local) : std::nullopt;

@@ -58,4 +58,6 @@ std::vector<int> stop_signals() { return {SIGINT, SIGTERM, SIGBREAK}; }
 
 bool has_terminal() { return console_mode(STD_INPUT_HANDLE) && console_mode(STD_ERROR_HANDLE); }
 
+bool await_room_for_errors(Duration /*longest*/) { return true; }
+
 }  // namespace refract::io::os

@@ -109,6 +109,9 @@ bool send_fin(int socket) { return with_errno(shutdown(socket, SD_SEND)) == 0; }
 
 void close_cleanly(int socket) { set_option(socket, SOL_SOCKET, SO_LINGER, linger{}); }
 
+// Windows has no fork.
+void end_despite_copies(int /*socket*/) {}
+
 size_t waiting_bytes(int socket) {
   u_long bytes = 0;
   ioctlsocket(socket, FIONREAD, &bytes);
