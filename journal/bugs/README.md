@@ -920,10 +920,13 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5201: the client deleted the user's own files](fixed/5201-the-client-deleted-the-users-files.md)
 - [Bug 5203: the device gave UDP answers the wrong source](fixed/5203-udp-answers-had-the-wrong-source.md)
 - [Bug 5204: a program could crash if it exited while its client ran](fixed/5204-an-exit-with-a-running-client-crashed.md)
+- [Bug 5205: a parent's device lost resets beyond 500](fixed/5205-a-parents-device-lost-resets.md)
+- [Bug 5206: a forked child swallowed resets, and kept the state locked](fixed/5206-a-forked-child-swallowed-resets.md)
 - [Bug 5207: a `chdir` moved the state, and renewed the cap](fixed/5207-a-chdir-moved-the-state.md)
 - [Bug 5208: a stop was blamed on the daily cap (fixed)](fixed/5208-a-stop-was-blamed-on-the-cap.md)
 - [Bug 5209: visited names stayed in the desktop's log](fixed/5209-visited-names-stayed-in-the-desktops-log.md)
 - [Bug 5210: a lowered cap left destinations waiting (fixed)](fixed/5210-a-lowered-cap-left-destinations-waiting.md)
+- [Bug 5211: a message that held a whole link was refused](fixed/5211-a-whole-link-in-a-message-was-refused.md)
 - [Bug 5212: `refract-browser --keep-profile` alone was refused](fixed/5212-keep-profile-alone-was-refused.md)
 - [Bug 5300: draining a group's only tap, as told, let decoys be heard](fixed/5300-draining-the-only-tap.md)
 - [Bug 5301: `drain` passed a tap that carried only the way back](fixed/5301-drain-passed-the-way-back.md)
@@ -943,6 +946,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5500: an upload beside a download waits for its ports (fixed)](fixed/5500-an-upload-waits-for-a-downloads-ports.md)
 - [Bug 5501: an upload that follows a download crawls (fixed)](fixed/5501-an-upload-after-a-download-crawls.md)
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
+- [Bug 5505: with a full log pipe, the client ignored SIGTERM](fixed/5505-a-full-log-pipe-blocked-the-stop.md)
 - [Bug 5506: a download in pieces ignores the budget of ports (fixed)](fixed/5506-a-download-in-pieces-takes-all-ports.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)
@@ -952,6 +956,9 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5851: a site's shortcut had no proxy, and the launcher then joined it](fixed/5851-a-sites-shortcut-had-no-proxy.md)
 - [Bug 5852: Firefox wrote each download's address to the disk](fixed/5852-firefox-wrote-downloads-addresses-to-the-disk.md)
 - [Bug 5853: a mail program kept the closed browser's history](fixed/5853-a-mail-program-kept-the-history.md)
+- [Bug 5901: a limit that was typed the Russian way was refused](fixed/5901-a-limit-typed-the-russian-way-was-refused.md)
+- [Bug 5905: a damaged stored invitation blocked a good one](fixed/5905-a-damaged-invitation-blocked-a-good-one.md)
+- [Bug 5908: the page showed yesterday's count as today's](fixed/5908-yesterdays-count-was-shown-as-todays.md)
 - [Bug 5950: flows that died together got a good decoy shunned (fixed)](fixed/5950-lost-flows-shun-good-decoys.md)
 - [Bug 5951: lost acknowledgements halt a download (fixed)](fixed/5951-lost-acks-halt-a-download.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)

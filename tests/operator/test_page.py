@@ -10,13 +10,14 @@ import signal
 import socket
 import subprocess
 import threading
+from datetime import date, timedelta
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
 from lab.local_page import LANGUAGES, PHONE, WORDS, Desktop, Tab
-from lab.runtime import BIN, ROOT, run, sealed
+from lab.runtime import BIN, ROOT, run, sealed, wait_until
 from lab.traffic.devtools import chromium
 from stored_day import on_day
 from test_released import RELEASES, STORED_AT, contents
@@ -225,6 +226,49 @@ def test_the_folder_of_a_user_whom_a_release_invited_opens_whole(desktop):
             [RELEASES["0.6.0"][0], 500_000_000, "fa"]
         assert "error" not in post(url, "connect")
     assert contents(desktop.state).items() >= before.items()
+
+
+def test_a_limit_is_read_as_each_language_writes_it(desktop, tmp_path):
+    typed = {"en": {"1,500.5": 1500.5, "1,000": 1000, "12,5": 12.5, "1,2,3": "cap"},
+             "ru": {"12,5": 12.5, "1 000": 1000, "1\u00a0500,5": 1500.5, "0,125": 0.125,
+                    "1,500": "cap_comma", "1 2": "cap"},
+             "fa": {"۱٬۰۰۰": 1000, "۱۲/۵": 12.5, "۱٬۵۰۰٫۵": 1500.5},
+             "zh": {"12。5": 12.5, "１，０００": 1000, "": 0}}
+
+    async def user(url):
+        async with chromium([]) as tools:
+            for language, texts in typed.items():
+                tab = await Tab.open(tools, url, language)
+                await tab.has_focus_on(WORDS["connect"][language])
+                for text, meant in texts.items():
+                    await tab.value("document.getElementById('cap').focus()")
+                    await tab.paste(text)
+                    await tab.press("Enter")
+                    if isinstance(meant, str):
+                        await tab.sees(WORDS[f"error_{meant}"][language])
+                    else:
+                        wait_until(lambda: post(url, "status")["status"]["cap"] == meant * 1e6,
+                                   text, 60)
+
+    with desktop.started(before=TODAY) as (_, url):
+        post(url, "connect", text=link(tmp_path, "0.5.0"), publisher=OURS)
+        post(url, "disconnect")
+        asyncio.run(user(url))
+
+
+def test_a_damaged_invitation_is_replaced_and_the_count_ends_with_its_day(desktop, tmp_path):
+    ours, clock, day = link(tmp_path, "0.5.0"), tmp_path / "clock", STORED_AT["0.5.0"][:10]
+    desktop.state.mkdir(parents=True)
+    (desktop.state / "given.bundle").write_text(ours[:99])
+    (desktop.state / "spent").write_text(f"{day} 18900000\n")
+    clock.write_text(f"@{STORED_AT['0.5.0']}")
+    with desktop.started(before=[*TODAY[:-1], "FAKETIME_NO_CACHE=1",
+                                 f"FAKETIME_TIMESTAMP_FILE={clock}"]) as (_, url):
+        assert post(url, "open")["status"]["publisher"] == ""
+        assert "error" not in post(url, "connect", text=ours, publisher=OURS)
+        assert post(url, "disconnect")["status"]["spent"] >= 18_900_000
+        clock.write_text(f"@{date.fromisoformat(day) + timedelta(1)} 12:00:00")
+        assert post(url, "status")["status"]["spent"] == 0
 
 
 def test_choices_last_a_failed_start_keeps_the_pin_and_a_wipe_spares_other_files(desktop, tmp_path):

@@ -69,7 +69,9 @@ Controls::Json Controls::dispatch(std::string_view action, const Json& request) 
   if (action == "read") {
     return {{"publisher", config::fingerprint(judge(request.at("text")).publisher)}};
   }
-  if (action == "connect" && request.contains("text")) {
+  if (action == "status" && counted_on_ != io::local_date()) {
+    read_state_folder();
+  } else if (action == "connect" && request.contains("text")) {
     accept(request);
   } else if (action == "connect" && !is_running()) {
     // The library says only in English that it has expired.
@@ -115,10 +117,11 @@ void Controls::read_state_folder() {
   if (is_running()) {
     return;
   }
+  counted_on_ = io::local_date();
   const io::StateFolder folder(state());
   pinned_ = folder.has_publisher() ? std::optional(bundle_in(folder.given_bundle())) : std::nullopt;
   io::Spending spending(folder.read(io::StateFolder::Note::kSpent), std::nullopt);
-  spending.update(io::local_date(), 0);
+  spending.update(counted_on_, 0);
   reported_.spent_today = spending.today();
 }
 
@@ -184,7 +187,8 @@ void Controls::start(const Settings& settings) {
 }
 
 void Controls::disconnect() {
-  if (refract_error error; !refract_stop(std::exchange(client_, nullptr), &error)) {
+  counted_on_ = is_running() ? io::local_date() : counted_on_;
+  if (refract_error error; !stop_client(std::exchange(client_, nullptr), &error)) {
     spdlog::warn("{}", error.message);
   }
 }

@@ -48,6 +48,8 @@ class Controls {
   std::string language_;
   refract_client* client_ = nullptr;
   std::string ending_;
+  // The day whose bytes are shown while no client runs.
+  std::string counted_on_;
   std::shared_ptr<std::atomic<bool>> has_no_browser_ = std::make_shared<std::atomic<bool>>();
   // While a client runs, its thread writes what follows.
   std::mutex mutex_;

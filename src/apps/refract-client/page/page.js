@@ -159,17 +159,22 @@ async function accept() {
   }
 }
 
-// Persian and Chinese keyboards have digits of their own. A comma may group or divide, so it is
-// refused.
-function saveCap() {
-  const text = $('cap').value.normalize('NFKC').trim().replace('٫', '.').replace(
+// As any of the languages writes a number, with its own digits and marks. A comma before three
+// digits groups them, unless this language divides by commas: then it may mean either.
+function readCap(typed) {
+  let text = typed.normalize('NFKC').trim().replace(/[٫。/]/, '.').replace(/٬/g, ' ').replace(
       /[۰-۹٠-٩]/g, digit => digit.charCodeAt(0) % 16);
-  const bytes = Math.round(Number(text) * 1e6);
-  if (text === '' || (/^[\d.]+$/.test(text) && bytes > 0 && bytes <= 1e15)) {
-    act('choose', {cap: bytes});
-  } else {
-    conclude({error: 'cap'});
-  }
+  if (text === '') return {cap: 0};
+  if (/^[1-9]\d{0,2},\d{3}$/.test(text) && number(0.5).includes(',')) return {error: 'cap_comma'};
+  if (/^[1-9]\d{0,2}(,\d{3})+(\.\d*)?$/.test(text)) text = text.replaceAll(',', '');
+  text = text.replace(/ (?=\d{3}(\D|$))/g, '').replace(',', '.');
+  const cap = Math.round(Number(text) * 1e6);
+  return /^[\d.]+$/.test(text) && cap > 0 && cap <= 1e15 ? {cap} : {error: 'cap'};
+}
+
+function saveCap() {
+  const read = readCap($('cap').value);
+  read.error ? conclude(read) : act('choose', read);
 }
 
 for (const tag of languages) {
