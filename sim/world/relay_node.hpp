@@ -17,6 +17,11 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
 
   void reload();
   void kill(Duration lasting);
+  // Its machine loses what it has under /run, too.
+  void reboot(Duration lasting) {
+    kill(lasting);
+    kept_word_.reset();
+  }
   void pause(Duration lasting);
   void stop(Duration lasting);
   void cut(Duration lasting, Ways ways);

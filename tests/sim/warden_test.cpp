@@ -305,6 +305,23 @@ TEST(Warden, WhenDeadLeavesItsWordWithRelaysThatRestart) {
   EXPECT_THAT(stage.world.report.violations, IsEmpty());
 }
 
+TEST(Warden, WhenDeadLeavesAWitnessThoughTheRelaysMachinesReboot) {
+  const auto catches_up = [](bool wardens) {
+    Scenario scenario = Stage::with();
+    scenario.wardens = wardens;
+    Stage stage(scenario);
+    stage.strike(kKillWarden);
+    for (const auto& relay : stage.world.relays) {
+      relay->reboot(100ms);
+    }
+    stage.wait(1s);
+    stage.strike(kWipeTap);
+    return stage.within(3s, [&] { return stage.world.taps[0]->has_caught_up(); });
+  };
+  ASSERT_TRUE(catches_up(false));
+  KNOWN_BUG(6121, { EXPECT_TRUE(catches_up(true)); });
+}
+
 struct Story {
   const char* name;
   Plant plant;

@@ -10,7 +10,7 @@
 
 On a disk, the write could stall the shard just as a tap is lost, and a power cut could bring an older word back. To learn the word from the taps would have changed the backplane's messages, and covered only one restart at a time.
 
-**What is left.** A reboot of a relay's machine still loses the word. That matters only if over half of them reboot within 270 s while the warden is down.
+**What is left.** A reboot of a relay's machine still loses the word. That matters only if over half of them reboot within 270 s while the warden is down, which is [bug 6121](../open/6121-no-witness-without-any-word.md).
 A relay that runs for a while without the folder, as an older release does, leaves an outdated word in it. That would count only if the warden were also out of reach at its next start.
 
 **Cost.** 64 KB under `/run` for each relay, and three lines in its unit, which were not tried under a running systemd.
