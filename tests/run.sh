@@ -8,6 +8,9 @@ cd "$(dirname "$0")/.."
 source packaging/building.sh
 python=/usr/bin/python3
 cores=$(nproc)
+# Each stage leaves its tests' reports in a folder of its own there.
+results=$(mktemp -d)
+trap 'rm -rf "$results"' EXIT
 
 # These want every core and wait for no clock. They run side by side, before the labs.
 computing=(style judges units release campaigns tidy cross model kernels)
@@ -45,10 +48,11 @@ tidy_changed() {
 
 # run_units BUILD_FOLDER
 run_units() {
-  local log=$1/Testing/Temporary/LastTest.log
-  ctest --test-dir "$1" -j "$cores" --output-on-failure --no-tests=error
-  awk '/^\[  PASSED  \]/ { count += $4 } END { print count " GoogleTest cases passed" }' "$log"
-  echo "$(grep -c '^expected failure' "$log") failed as expected"
+  local status=0
+  rm -rf "$1/Testing/reports"
+  ctest --test-dir "$1" -j "$cores" --output-on-failure --no-tests=error || status=$?
+  cp "$1"/Testing/reports/*.xml "$reports"
+  return $status
 }
 
 # The C++ tests and a short run of each fuzzer, under ASan and UBSan.
@@ -66,7 +70,7 @@ plain_units() {
 release() {
   build release $(parts src lab sim bench tests/io_relay)
   # The sanitizer keeps what is freed, so the heap's test needs this build.
-  build/bin/io_relay_test --gtest_filter='Heap.*' --gtest_brief=1
+  build/bin/io_relay_test --gtest_filter='Heap.*' --gtest_brief=1 --gtest_output="xml:$reports/"
 }
 
 # What judges labs and benchmarks, on made-up records.
@@ -91,6 +95,13 @@ kernels() {
 
 cross() { packaging/cross/build.sh; }
 
+# report_as STAGE: the tests that follow count for that one.
+report_as() {
+  reports=$results/$1
+  mkdir -p "$reports"
+  export PYTEST_ADDOPTS="${PYTEST_ADDOPTS:-} --junitxml=$reports/pytest.xml"
+}
+
 # prepare_labs TEST...: builds, learns profiles, and runs those of the tests that time something.
 prepare_labs() {
   build release $(parts src lab sim bench)
@@ -98,6 +109,7 @@ prepare_labs() {
   # On all cores, since a busy machine puts its own delays into the recorded visits.
   $python -c 'from lab import plan, profiles, runtime
 profiles.learned(runtime.lab_name(), plan.Options())'
+  report_as alone
   # With 5, pytest says that none of them does.
   (($# == 0)) || $python -m pytest -q -m alone "$@" || (($? == 5)) || failed+=(alone)
 }
@@ -123,6 +135,7 @@ start() {
     # Nothing waits for these, so they take what the builds and unit tests leave.
     [[ ! $1 =~ tidy|model|cross ]] || renice -n 19 $BASHPID >/dev/null
     trap 'echo "(ended at $SECONDS s)"' EXIT
+    report_as "$1"
     "$1"
   ) >"build/stages/$1.out" 2>&1 &
   running+=("$! $1")
@@ -204,13 +217,19 @@ case ${1:-} in
     fi
     choose_subjects "${@:2}"
     prepare_labs "${lab_tests[@]}"
-    programs || (($? == 5))
+    report_as programs
+    programs || (($? == 5)) || failed+=(programs)
     ;;
   *)
     export REFRACT_GUIDED=${REFRACT_GUIDED-1}
     (($#)) || set -- "${computing[@]}" "${waiting[@]}"
-    run_stages ${@/#devices/windows arm64}
+    set -- ${@/#devices/windows arm64}
+    run_stages "$@"
+    left_out=$(printf '%s\n' "${computing[@]}" "${waiting[@]}" | grep -vxF "${@/#/-e}" | xargs) || true
     ;;
 esac
+echo "== in all"
+[[ -z ${left_out:-} ]] || echo "Stages that were not asked for: $left_out"
+$python tests/tally.py "$results"
 ((${#failed[@]} == 0)) || { echo "== failed: ${failed[*]}" && exit 1; }
 echo "== passed in $SECONDS s"

@@ -44,4 +44,4 @@ timeout 900 qemu-system-x86_64 -icount shift=0,sleep=off -cpu max -m 2G -nic non
   -initrd "$work/initrd" \
   -append "console=ttyS0 quiet panic=-1 GTEST_FILTER=${2:-*/kernel:Verifier.*}" </dev/null >"$work/log" || true
 grep -aq '^exit 0' "$work/log" || { cat "$work/log" && exit 1; }
-grep -aE '^Linux|verified|PASSED' "$work/log"
+grep -aE '^Linux|verified|PASSED|SKIPPED' "$work/log"
