@@ -1,6 +1,7 @@
 #include "tcp/startup_pace.hpp"
 
 #include <cmath>
+#include <utility>
 #include <vector>
 
 namespace refract::tcp {
@@ -19,7 +20,9 @@ std::optional<Control> StartupPace::control() const {
 }
 
 // The first segment of a bunch is never early. So the sender's schedule is the line under all of
-// those that lies nearest to them: the edge of their lower hull that spans their middle.
+// those that lies nearest to them: the edge of their lower hull that spans their middle. If a stall
+// has lasted past the middle, that edge begins at a late one, and hardly any others lie on it. The
+// schedule is then a later edge.
 std::optional<Duration> paced_gap(std::span<const Duration> arrivals) {
   constexpr Duration kBunched = 300us;
   constexpr size_t kLeastBunches = 4;
@@ -33,16 +36,22 @@ std::optional<Duration> paced_gap(std::span<const Duration> arrivals) {
   if (firsts.size() < kLeastBunches) {
     return std::nullopt;
   }
-  for (auto from = firsts.begin();;) {
+  for (auto from = firsts.begin(); from + 1 != firsts.end();) {
     const auto gap_to = [&](std::ptrdiff_t place) {
       return (arrivals[place] - arrivals[*from]) / (place - *from);
     };
     const auto to = std::ranges::min_element(from + 1, firsts.end(), {}, gap_to);
-    if (2 * *to > firsts.front() + firsts.back()) {
-      return gap_to(*to);
+    const Duration gap = gap_to(*to);
+    const auto is_on_time = [&](std::ptrdiff_t place) {
+      return arrivals[place] - arrivals[*from] - (place - *from) * gap < gap / 8;
+    };
+    if (2 * *to > firsts.front() + firsts.back() &&
+        std::cmp_greater_equal(std::ranges::count_if(firsts, is_on_time), kLeastBunches)) {
+      return gap;
     }
     from = to;
   }
+  return std::nullopt;
 }
 
 }  // namespace refract::tcp

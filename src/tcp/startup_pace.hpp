@@ -25,7 +25,7 @@ struct StartupPace {
 
 // The gap that a pacing sender keeps, from when each segment of a flight arrived. A stall on the
 // way delays some, and a card that merges or cuts segments makes others come with the one before.
-// Nothing if too few came apart to tell.
+// Nothing if too few came apart, and on time, to tell.
 std::optional<Duration> paced_gap(std::span<const Duration> arrivals);
 
 }  // namespace refract::tcp

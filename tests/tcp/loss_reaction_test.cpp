@@ -58,6 +58,18 @@ TEST(StartupPace, IsMeasuredThoughSegmentsAreLateOrComeTogether) {
   }
 }
 
+TEST(StartupPace, IsNotMistakenThoughAStallLastsPastTheMiddle) {
+  // As a check saw it on a crowded machine. The round trip was 262 ms.
+  std::vector<Duration> seen;
+  for (const int tenths : {0,    300,  301,  301,  1104, 1105, 1105, 1105, 1105, 1105,
+                           1105, 1106, 1106, 1114, 1188, 1281, 1374, 1465, 1557, 1648}) {
+    seen.emplace_back(tenths * 100us);
+  }
+  EXPECT_EQ((StartupPace{10, 262ms, paced_gap(seen).value(), 1}.percent()), 100);
+  seen.resize(16);
+  EXPECT_EQ(paced_gap(seen), std::nullopt);
+}
+
 TEST(StartupPace, AnotherIsMeasuredAsItIsAndNoneFromAFewBunches) {
   EXPECT_EQ(percent_of([](int, Duration at) { return at * 1042 / 1000; }), 96);
   EXPECT_EQ(percent_of([](int, Duration at) { return at * 76 / 100; }), 132);

@@ -39,3 +39,13 @@ It did not show in 180 checks in 60 fresh labs under a capture, nor in 166 more 
 - A refusal names the gap, the window and the round trip. If 163% comes again, those say which of the three was wrong.
 
 One more lead: after eight tries that all differ, the message quotes the last, whose round trip is always about 610 ms. If that was the message, a fixed error would give the same figure too.
+
+## A fourth attempt
+
+About 290 checks logged every try, in some ten fresh labs on four overloaded cores. None refused the server, and none gave 163%. Of 590 tries, two were further than 3% from the true pace.
+
+- One gave 135%, since the lab's link stood still until past the middle of the flight. That is [bug 6231](../fixed/6231-a-long-stall-gave-a-false-pace.md).
+- One gave 95%: the server's own timer was late, and its schedule slipped by one gap.
+
+A flight whose first nine segments came together has now been seen too, and measured 99%. So stalls of the link do give the shapes that the first check miscounted. Why the figure was the same each time is still not explained.
+`test_a_site_that_turns_to_bbr_is_learned_again` needs two sound tries of eight, so a machine that stalls in seven still fails it.
