@@ -12,6 +12,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from glob import glob
 from http.client import HTTPResponse
 from pathlib import Path
 from typing import Iterator
@@ -20,7 +21,7 @@ import pytest
 
 from lab import censor, faults, fleet, network, session, station
 from lab.plan import Options
-from lab.runtime import BIN, ROOT, Lab, wait_until
+from lab.runtime import BIN, ROOT, Lab, run, wait_until
 
 PORT = 8000
 
@@ -154,6 +155,21 @@ def test_a_301_does_not_wait_behind_an_upload_that_nobody_reads(lab: Lab) -> Non
         assert read_answer(program).read() == b"ok"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1725: what is left of 1721")
+@pytest.mark.parametrize("status, sent", [(303, 3), (307, 40 << 20)], ids=["pauses", "outruns"])
+def test_an_early_redirection_cuts_no_upload(lab: Lab, status: int, sent: int) -> None:
+    """Node stops its upload, with no error, at the end of an answer that closes the connection."""
+    with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n") as (program, site):
+        program.settimeout(0.5)
+        with suppress(TimeoutError):
+            program.sendall(bytes(sent))
+        program.settimeout(60)
+        site.sendall(b"HTTP/1.1 %d Elsewhere\r\nContent-Length: 2\r\n\r\nok" % status)
+        with read_answer(program) as answer, suppress(TimeoutError):
+            answer.read()
+            assert not answer.will_close
+
+
 @pytest.mark.parametrize("program", [["curl", "-sx", "127.0.0.1:1080"],
                                      ["wget", "-qO-", "-e", "http_proxy=127.0.0.1:1080"]],
                          ids=["curl", "wget"])
@@ -182,23 +198,38 @@ def test_a_connection_carries_one_request(lab: Lab) -> None:
         assert read_all(site) == b""
 
 
-def test_a_request_is_sent_though_its_program_wants_no_answer(lab, server) -> None:
-    """A client that is kept from running cannot tell this program from one that has given up. So
-    the relay is paused, and the program tries until the client has seen it close."""
+@pytest.fixture
+def prompt_client(lab):
+    """Whatever runs on the client's host, Wine's server included, goes before all other work."""
+    threads = [int(thread) for pid in run(["ip", "netns", "pids", lab.namespace(
+        lab.plan.clients[0])]).split() for thread in glob("*", root_dir=f"/proc/{pid}/task")]
+
+    def renice(nice):
+        for thread in threads:
+            with suppress(ProcessLookupError):
+                os.setpriority(os.PRIO_PROCESS, thread, nice)
+
+    renice(-20)
+    yield
+    renice(os.nice(0))
+
+
+def test_a_request_is_sent_though_its_program_wants_no_answer(lab, server, prompt_client) -> None:
+    """A client that is kept from running cannot tell this program from one that has given up. The
+    relay is paused for longer than the half second that tells them apart."""
     request = b"POST http://blocked.example:%d/ HTTP/1.1\r\nContent-Length: 5\r\n\r\nhello" % PORT
-    for _ in range(5):
-        faults.inject(lab, "pause", "relay0")
-        with dial(lab) as beacon:
-            beacon.sendall(request)
-        time.sleep(1)
-        faults.inject(lab, "resume", "relay0")
-        with suppress(ConnectionError, TimeoutError), server.accept()[0] as site:
-            site.settimeout(60)
-            got = b""
-            while more := site.recv(999):
-                if (got := got + more).endswith(b"hello"):
-                    return
-    pytest.fail("no request arrived")
+    faults.inject(lab, "pause", "relay0")
+    with dial(lab) as beacon:
+        # The end of the request is held until the close, so they come in one segment.
+        beacon.send(request, socket.MSG_MORE)
+    time.sleep(1)
+    faults.inject(lab, "resume", "relay0")
+    with server.accept()[0] as site:
+        site.settimeout(60)
+        got = b""
+        while not got.endswith(b"hello") and (more := site.recv(999)):
+            got += more
+    assert got.endswith(b"hello")
 
 
 @pytest.mark.parametrize("size, paused", [(0, "relay0"), (200_000, "relay0"), (0, "client0")])
@@ -230,18 +261,25 @@ def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server, size, 
 def test_nor_is_one_whose_forwarder_needs_several_bytes_to_learn_that(lab, server) -> None:
     """As `ssh -L` does: one byte draws the program's reset, and the next one meets it. A program
     that closes within half a second wants no answer. So this one waits, and then takes enough bytes
-    to outlast that time even with a client that cannot see how long the request has waited."""
+    to outlast that time even with a client that cannot see how long the request has waited.
+    The kernel resets the fifth, since this test might not run in time to."""
     with dial(lab) as forwarder:
+        lab.output("client0", ["nft", "-f", "-"], """table ip forwarder { chain input {
+            type filter hook input priority 0
+            iif lo tcp dport %d tcp flags psh numgen inc mod 99 >= 4 reject with tcp reset
+        }; }""" % forwarder.getsockname()[1])
         faults.inject(lab, "pause", "client0")
         forwarder.sendall(b"DELETE http://blocked.example:%d/ HTTP/1.1\r\n\r\n" % PORT)
         forwarder.shutdown(socket.SHUT_WR)
         time.sleep(1)
         faults.inject(lab, "resume", "client0")
-        site = server.accept()[0]
-        assert forwarder.makefile("rb").read(4) == b"HTTP"
-    with site, pytest.raises(ConnectionError):
-        site.settimeout(60)
-        site.recv(1)
+        try:
+            with server.accept()[0] as site, pytest.raises(ConnectionError):
+                site.settimeout(60)
+                site.recv(1)
+        finally:
+            lab.output("client0", "nft delete table ip forwarder".split())
+        assert forwarder.recv(9) == b"HTTP"
 
 
 def test_a_site_that_sends_on_is_reset_once_its_program_has_gone(lab: Lab) -> None:

@@ -11,3 +11,4 @@
 tinyproxy and privoxy hang too. The same root has a second form: an upload that pauses for 3 s after a redirection, or outruns the tunnel after a 301, 307 or 308, is cut in Node. It cannot be told from curl's, which has stopped for good.
 
 **Test.** `Forwarder.AProgramThatSendsUntilItHasAWholeAnswerGetsOne` is expected to fail.
+So is `test_an_early_redirection_cuts_no_upload`, for the second form: an upload that pauses, and one that outruns the tunnel.
