@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+import stored_profiles
 from lab import session
 from lab.classifier import dataset, trial
 from lab.classifier.capture import Capture
@@ -39,7 +40,7 @@ def sends_settings_alone(flow):
 def settings_alone(tmp_path_factory):
     """For each ordinary flow, and for as many refracted ones."""
     folder = tmp_path_factory.mktemp("capture")
-    with session.running("busy", OPTIONS) as lab:
+    with session.running("busy", OPTIONS, stored_profiles.news(120)) as lab:
         delay_workers(lab, "news")
         trial.start_load(lab, PATIENCE_SECONDS)
         trial.record(lab, folder, PATIENCE_SECONDS, lambda pairs: pairs["news"] >= PAIRS)

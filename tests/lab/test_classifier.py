@@ -69,10 +69,3 @@ def test_models_learn_a_flaw_from_other_clients(capture: Capture) -> None:
     assert all(len(set(data.split[clients == client])) == 1 for client in clients)
     assert np.mean(data.suspect[data.split == dataset.TEST]) == 0.5
     assert score(data, models.judge(data, 1)).overall.accuracy > 90
-
-
-# Not strict: a few dozen test flows may now and then be too few to show it.
-@pytest.mark.xfail(raises=AssertionError, reason="bug 1: P5 is missed")
-def test_no_model_scores_significantly_over_52_percent(refracted: Dataset) -> None:
-    overall = score(refracted, models.judge(refracted, 1)).overall
-    assert overall.low <= 52, str(overall)

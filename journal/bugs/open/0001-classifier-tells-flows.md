@@ -9,6 +9,9 @@
 **Not fixed.** Seven designs for single tells and a closed loop brought 97% down to 74%, and a late takeover made it worse ([tells](../../decisions/tells.md), [signal by source](../../decisions/signal-by-source.md), [closed loop](../../decisions/closed-loop.md)).
 Replaying recordings seems unable to reach 52%. Never built: the real program as the client, and shaping each flow on a live fetch from the decoy.
 
-**Test.** `test_no_model_scores_significantly_over_52_percent` in `tests/lab/test_classifier.py`, expected to fail. The small lab's profiles of 120 visits were thought to stage the cause: three captures, each split in three ways, scored 86 to 94% on 56 to 138 flows.
+**Test.** `test_no_model_scores_significantly_over_52_percent` in `tests/lab/test_recurring_visits.py` is a strict expected failure. It plays a stored profile of 16 visits, the fewest that may be listed, and takes 150 pairs of flows to that one decoy.
+Six runs on crowded cores scored 96 to 99% on 66 to 78 flows. The interval began at 89% or more, where a pass needs 52. A pass would not show that P5 holds: only `./run bench classifier` can.
+
+**The earlier test** used whatever the checkout had recorded. The small lab's profiles of 120 visits were thought to stage the cause: three captures, each split in three ways, scored 86 to 94% on 56 to 138 flows.
 It would pass with about 65%, so it was made strict, and failed as expected eleven times. Then it passed four times in a row with one fresh checkout's profiles, at 47 to 53% on 68 test flows, while the planted flaws were still found.
-So the small score depends on the recording, and the test is not strict. The high scores may have come from profiles that were recorded under another load, which was not traced. With so few flows a pass would not show that P5 holds: only `./run bench classifier` can.
+So the small score depends on the recording, and that test was not strict. The high scores may have come from profiles that were recorded under another load, which was not traced.

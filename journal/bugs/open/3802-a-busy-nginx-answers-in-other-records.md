@@ -25,3 +25,4 @@ The first runs had a profile that was recorded on three shared cores, and the la
 **No cure was tried.** Both ends draw a visit before anything is known of the decoy's present state, and a relay would have to learn that state and cut its first records by it.
 
 **Test.** `test_a_busy_decoys_relay_joins_records_as_it_does` is the expected failure. Its neighbour checks that the delay has its effect on ordinary flows.
+It plays a stored profile, since one that is recorded on a busy machine may have too few such records to fail. One run gave 50 refracted flows against 1 ordinary one.
