@@ -55,15 +55,6 @@ def test_no_handoff_leaves_a_gap_on_a_lossy_backplane():
     assert [kind for kind in section(counts, "violation") if "gap" in kind] == []
 
 
-@pytest.mark.parametrize(("seed", "failure"), [(5000233, "with no cause"),
-                                               (5000680, "drew no reset")])
-def test_a_seed_does_not_fail_as_it_once_did(seed, failure):
-    """Their causes are unknown, and so cannot be staged."""
-    counts = simulate("--seed", seed)
-    assert counts["handoffs"] > 0
-    assert [kind for kind in counts if failure in kind] == []
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 540")
 def test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off():
     """With so many users on two taps, some flow is always under way when the cut begins."""

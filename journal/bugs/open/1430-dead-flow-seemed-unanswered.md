@@ -9,7 +9,7 @@
 **In the lab** the gate was wiped, the route kept moving, and no reset came for 15 s. No capture was kept. `--faults wipe-tap,reroute --fault-gap 700 --busy 25` had no such flow in 281,810 handoffs, so that cause is not known for sure.
 [Bug 1761](../fixed/1761-no-reset-behind-a-long-flight.md) was found by looking for it, and fits: a wipe ends a flow before its client has tried again.
 
-**Test.** The seed stays in `test_a_seed_does_not_fail_as_it_once_did`. Bug 1761 has its own. Both pass, and no other cause is known that an expected failure could stage.
+**Test.** The seed's test is deleted, since changes of timing had moved it off its fault. Bug 1761 has its own, which passes, and no other cause is known that an expected failure could stage.
 
 **Not bug 1921.** That one holds back resets that go through a living gate. A relay gives up the flows of a gate that was wiped, so they are answered by another path.
 The only test that fits the lab's flow is bug 1761's, `OldSocket.AClientIsResetThatTriesAgainFromTheStartOfALongFlight`. Without the capture, that the two are one cannot be shown.
