@@ -970,3 +970,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6181: a decoy's poor win rate never mends (fixed)](fixed/6181-a-poor-win-rate-never-mends.md)
 - [Bug 6200: a full relay dropped a silent user's acknowledged bytes (fixed)](fixed/6200-a-full-relay-dropped-a-silent-users-bytes.md)
 - [Bug 6201: a stop dropped a closed program's upload in silence (fixed in a terminal)](fixed/6201-a-stop-dropped-a-closed-programs-upload.md)
+- [Bug 6231: a long stall on the way made the check measure a false pace](fixed/6231-a-long-stall-gave-a-false-pace.md)

@@ -140,7 +140,9 @@ class Steered:
 @pytest.fixture(params=["c", "go"])
 def steered(request, lab, programs, tmp_path):
     lab.output("client0", ["nft", "-f", "-"], ONLY_PROTECTED)
-    command = [programs / f"steered-{request.param}", *arguments(lab, tmp_path / "state")]
+    # What a thread keeps of freed memory would count as in use, as would its own arena.
+    command = ["env", "GLIBC_TUNABLES=glibc.malloc.tcache_count=0:glibc.malloc.arena_max=1",
+               programs / f"steered-{request.param}", *arguments(lab, tmp_path / "state")]
     with (tmp_path / "log").open("w") as log, subprocess.Popen(
             lab.command("client0", command), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
             stderr=log, text=True) as process:
@@ -192,16 +194,17 @@ def test_a_hundred_runs_leave_nothing_behind(steered):
     def usage():
         return steered.count("fd"), steered.count("task"), int(steered.ask("heap"))
 
-    # In the first runs Go makes its threads, and fills a cache of stacks for each core.
+    used = {}
     for number in range(-20, 101):
         steered.do("start")
         steered.load_page() if number % 50 == 0 else steered.do("abandon blocked.example 443")
         steered.do("stop")
-        if number == 0:
-            first = usage()
-    descriptors, threads, heap = (now - before for now, before in zip(usage(), first))
-    # One client takes megabytes. Go keeps a few more threads, and the allocator its arenas.
-    assert descriptors == 0 and threads < 10 and heap < 100 * 2000
+        used[number] = usage()
+    # The first page leaves 45 KB for good, and Go's first runs fill its caches.
+    for since, most in ((-20, 200_000), (0, 100 * 300)):
+        descriptors, threads, heap = (now - before for now, before in zip(used[100], used[since]))
+        # Go may make a few more threads at any time, and keeps them.
+        assert descriptors == 0 and threads < 10 and heap - 5000 * threads < most
     states = steered.states()
     assert [state for state, _ in states].count(13) == 121
     assert (states[0], states[-1][0]) == ((0, 0), 13) and 1 in dict(states)

@@ -61,12 +61,15 @@ func abandon(address string) error {
 	return fmt.Errorf("the deadline was not kept: %v", err)
 }
 
+// Go takes stacks from the system in spans of 32 KB, whenever a core's cache runs dry. So each
+// goroutine counts for the least that its stack can be.
 func heap() string {
+	const leastStack = 2048
 	runtime.GC()
 	var ofGo runtime.MemStats
 	runtime.ReadMemStats(&ofGo)
 	ofC := C.mallinfo2()
-	return fmt.Sprint(ofGo.HeapAlloc + ofGo.StackInuse + uint64(ofC.uordblks+ofC.hblkhd))
+	return fmt.Sprint(ofGo.HeapAlloc + uint64(leastStack*runtime.NumGoroutine()) + uint64(ofC.uordblks+ofC.hblkhd))
 }
 
 func obey(words []string) (answer string, err error) {
