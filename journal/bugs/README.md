@@ -132,7 +132,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
 - [Bug 3300: bytes that a relay has acknowledged can follow an error (partly fixed)](open/3300-acknowledged-bytes-follow-a-clients-own-error.md)
 - [Bug 3420: on a path with queues, a refracted flow's round trip is too steady (open)](open/3420-a-steady-round-trip-on-a-queued-path.md)
-- [Bug 3470: a relay that is removed while it runs delivers a request after its error (open)](open/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3620: under overlapping faults, drains lose more ordinary packets (open)](open/3620-a-death-beside-a-drained-link.md)
 - [Bug 3621: a dead flow draws no reset through a slow tap (open)](open/3621-no-reset-while-two-taps-hang.md)
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
@@ -883,6 +882,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3210: marks that do not show made a password another one](fixed/3210-unseen-marks-change-a-password.md)
 - [Bug 3211: marks that do not show spoiled a rule for a direct site](fixed/3211-unseen-marks-spoil-a-rule.md)
 - [Bug 3460: under Wine, a killed client's program now and then got no reset](fixed/3460-wine-keeps-a-killed-clients-socket.md)
+- [Bug 3470: a relay that is removed while it runs delivers a request after its error](fixed/3470-a-removed-relay-delivers-after-the-error.md)
 - [Bug 3471: the relay's own probes reset streams behind a dead uplink](fixed/3471-probes-reset-streams-behind-a-dead-uplink.md)
 - [Bug 3490: a flow that had met a queue was answered sooner than its decoy could](fixed/3490-a-queued-flow-is-answered-too-soon.md)
 - [Bug 3491: a queue on a rare longer path can drain into a shorter one](fixed/3491-a-queue-on-a-rare-longer-path.md)
@@ -936,10 +936,17 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5304: a leftover `.roll` made the next upgrade do nothing](fixed/5304-leftover-note-of-a-roll.md)
 - [Bug 5305: `roll` spread a bad upgrade to every relay](fixed/5305-bad-upgrade-spread.md)
 - [Bug 5306: two rolls at once cut streams](fixed/5306-two-rolls-at-once.md)
+- [Bug 5308: `set warden0 taps` took a slip, and dropped a closed link (also 5107)](fixed/5308-set-dropped-a-closed-link.md)
+- [Bug 5309: one change under a wrong date blocked every later bundle](fixed/5309-wrong-date-jammed-bundles.md)
 - [Bug 5310: an interrupted `drain` left a busy tap draining](fixed/5310-interrupted-drain.md)
 - [Bug 5311: `roll` undid a `drain` that was given meanwhile](fixed/5311-roll-undid-a-drain.md)
 - [Bug 5312: after naming a skipped node, `roll` started over](fixed/5312-roll-started-over.md)
+- [Bug 5313: a restored folder crawled a site that had opted out, and invited users to it](fixed/5313-restored-folder-crawled-a-site.md)
+- [Bug 5314: moving `bundle.txt` away raised the profile version](fixed/5314-moved-bundle-raised-the-version.md)
+- [Bug 5315: `export-new` forgot a node whose export had failed](fixed/5315-export-new-forgot-a-node.md)
+- [Bug 5316: `decoy count` made old recordings look new](fixed/5316-count-reset-the-age.md)
 - [Bug 5317: `roll` could not restart the nodes after `key replace-backplane`](fixed/5317-roll-after-a-theft.md)
+- [Bug 5318: a survey relisted a site that the operator had set `unlisted`](fixed/5318-survey-relisted-a-site.md)
 - [Bug 5400: users' UDP sockets took the resolver's ports (fixed)](fixed/5400-udp-sockets-took-the-resolvers-ports.md)
 - [Bug 5401: a new bundle filled a nearly idle relay (fixed)](fixed/5401-a-new-bundle-filled-the-relay.md)
 - [Bug 5402: after a drain or a short outage, a relay locked its own users out (fixed)](fixed/5402-a-resumed-relay-locked-its-users-out.md)
@@ -963,9 +970,18 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5950: flows that died together got a good decoy shunned (fixed)](fixed/5950-lost-flows-shun-good-decoys.md)
 - [Bug 5951: lost acknowledgements halt a download (fixed)](fixed/5951-lost-acks-halt-a-download.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
+- [Bug 6040: `key rotate` made a key that a thief already had](fixed/6040-rotation-reused-a-stolen-key.md)
+- [Bug 6042: the consent of a site that was listed by hand did not end if that survey failed](fixed/6042-consent-of-a-hand-listed-site.md)
+- [Bug 6043: `decoy add-batch` listed POSTs for a site with no consent](fixed/6043-batch-brought-posts-back.md)
+- [Bug 6044: two profiles with the same id stopped every change at every relay](fixed/6044-equal-ids-jammed-every-relay.md)
+- [Bug 6045: a merge listed a site again that a survey had found unfit](fixed/6045-merge-relisted-an-unfit-site.md)
+- [Bug 6046: after `decoy count`, plain `invite` failed](fixed/6046-count-stopped-invitations.md)
+- [Bug 6047: `bundle` was refused after the last decoy's opt-out](fixed/6047-bundle-after-the-last-opt-out.md)
 - [Bug 6048: an opt-out and one more bundle made clients exit (fixed)](fixed/6048-an-opt-out-and-a-second-bundle-ended-clients.md)
+- [Bug 6049: a merge dropped a relay that was in use](fixed/6049-merge-dropped-a-relay.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
+- [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)
 - [Bug 6180: luck ends the back-off from a station that refuses flows (fixed)](fixed/6180-a-lucky-decoy-ends-the-back-off.md)
 - [Bug 6181: a decoy's poor win rate never mends (fixed)](fixed/6181-a-poor-win-rate-never-mends.md)
 - [Bug 6200: a full relay dropped a silent user's acknowledged bytes (fixed)](fixed/6200-a-full-relay-dropped-a-silent-users-bytes.md)

@@ -24,7 +24,7 @@ If the folder signed a bundle before `recover`, users may hold a later one than 
 ## Two folders
 
 After `recover --from`, the first change that reaches a relay of the other folder takes in its decoys, their addresses and profiles, and its opt-outs. A decoy that either folder lists is listed,
-unless either has [refused](refusals.md) it. Until then that relay gets no change, and neither it nor a relay that has not answered since can be removed or exported.
+unless either has [refused](refusals.md) it, or found it unfit. Until then that relay gets no change, and neither it nor a relay that has not answered since can be removed or exported.
 
 | A command is refused, since | To keep those users | To lock them out |
 |---|---|---|

@@ -4,7 +4,7 @@ Subject: Testing
 
 A tester (a model) that wrote none of the fixes checked [the two rules](../decisions/final-errors.md) on the real programs, at 5a7da55d. One record of the 16 (seed 57010) ran at 9bdd4fad.
 
-**The rules hold, with two exceptions.** A relay that is removed while it still runs delivers after the error ([bug 3470](../bugs/open/3470-a-removed-relay-delivers-after-the-error.md)). An uplink that is dead for three minutes costs the streams that have no upload under way.
+**The rules hold, with two exceptions.** A relay that is removed while it still runs delivers after the error ([bug 3470](../bugs/fixed/3470-a-removed-relay-delivers-after-the-error.md)). An uplink that is dead for three minutes costs the streams that have no upload under way.
 
 ## Method
 

@@ -71,8 +71,8 @@ std::set<std::string> note_unnoted_removals(const std::vector<Branch>& all, cons
   return doubted;
 }
 
-// A tap that relays cannot hear only stops its group's handoffs, so it is listed even if it needs
-// another id.
+// A tap that is left out lets decoys be heard, and a relay loses its streams. So a node is listed
+// even if it needs another id.
 void take_node(const Branch& branch, const char* kind, const Node& node, FleetText& text,
                State& state, News& news) {
   const std::vector<Node> listed = config::parse_fleet(text.text(), Folder::kFleetName).nodes();
@@ -93,8 +93,8 @@ void take_node(const Branch& branch, const char* kind, const Node& node, FleetTe
   news.note("{} stays listed.", node.name);
   if (std::ranges::count(listed, node.id, &Node::id) > 0 || state.refusals.has_removed(node)) {
     text.set(node.name, {"id", std::to_string(++state.last_id)});
-    news.note("Another node has had its id, so it gets id {}, and needs an empty start.",
-              state.last_id);
+    news.note("Another node has had its id, so it gets id {}, and needs {}.", state.last_id,
+              kind == std::string_view("tap") ? "an empty start" : "a restart");
   }
 }
 
@@ -113,11 +113,7 @@ void merge_nodes(const std::vector<Branch>& others, const std::set<std::string>&
   for (const Branch& branch : others) {
     const config::Fleet fleet = branch.fleet();
     for (const Node& node : fleet.nodes()) {
-      const auto is_replaced = [&](const Node& was) {
-        return was.name == node.name && refusals.has_removed(was);
-      };
-      if ((!refusals.has_removed(node) || doubted.contains(subject_of(node))) &&
-          (!fleet.is_relay(node) || std::ranges::any_of(ours.relays, is_replaced))) {
+      if (!refusals.has_removed(node) || doubted.contains(subject_of(node))) {
         take_node(branch, kind_of(fleet, node), node, text, chosen.state, news);
       }
     }
@@ -168,6 +164,27 @@ std::optional<std::string> merge_backplane_keys(const std::vector<Branch>& all, 
     chosen.refusals.say(No::kBackplaneKey, hash, mark);
   }
   return std::nullopt;
+}
+
+// A key that one branch has retired may be a thief's. Its users have the key that replaced it.
+void merge_retired_keys(const std::vector<Branch>& others, Branch& chosen, News& news) {
+  State& state = chosen.state;
+  for (const Branch& branch : others) {
+    if (state.keys.size() < 2 || !branch.state.retired.contains(state.keys[0])) {
+      continue;
+    }
+    const uint8_t old = state.keys[0];
+    state.retired.insert(old);
+    state.keys = {state.keys[1]};
+    for (const char* half : {"tag", "relay"}) {
+      state.files.erase(Folder::key_file(fmt::format("{}-{}", half, old)));
+    }
+    FleetText text(chosen.fleet_text, Folder::kFleetName);
+    text.set("station", {"keys", fmt::format("[{}]", state.keys[0])});
+    chosen.fleet_text = text.text();
+    state.files[Folder::kFleetName] = config::content_hash(with_handoffs(chosen.fleet_text, true));
+    news.note("Key {} stays retired.", old);
+  }
 }
 
 }  // namespace
@@ -229,6 +246,7 @@ std::optional<std::string> merge_branches(const std::vector<Branch>& others,
     chosen.state.last_id = std::max(chosen.state.last_id, branch.state.last_id);
   }
   merge_nodes(others, note_unnoted_removals(all, trunk, mark, chosen, news), chosen, news);
+  merge_retired_keys(others, chosen, news);
   return merge_backplane_keys(all, trunk, mark, chosen.state, news);
 }
 

@@ -44,11 +44,15 @@ void enforce(const Refusals& refusals, const Fleet& in_force, FleetText& text, C
       news.note("{} stays opted out, which only `refractctl decoy remove` ends.", host);
     }
   }
-  for (const std::string& host : refusals.standing(No::kListing)) {
-    if (has(fleet.decoys, host) && has(in_force.decoys, host) &&
-        !refusals.stands(No::kOptOut, host)) {
-      text.set(host, {"unlisted", "true"});
-      news.note("{} stays unlisted, since it was removed or unlisted by hand.", host);
+  for (const No kind : {No::kListing, No::kUnfit}) {
+    for (const std::string& host : refusals.standing(kind)) {
+      if (has(fleet.decoys, host) && has(in_force.decoys, host) &&
+          !refusals.stands(No::kOptOut, host)) {
+        text.set(host, {"unlisted", "true"});
+        news.note(
+            "{} stays unlisted, since {}.", host,
+            kind == No::kUnfit ? "a survey found it unfit" : "it was removed or unlisted by hand");
+      }
     }
   }
 }
@@ -85,15 +89,18 @@ void note_refusals(const Fleet& in_force, const Fleet& proposed, const Intent& i
 
   for (const std::vector<Decoy>* list : {&in_force.decoys, &in_force.unlisted}) {
     for (const Decoy& site : *list) {
-      if (proposed.find_decoy(site.name) == nullptr ||
-          (!site.unlisted && has(proposed.unlisted, site.name) &&
-           !intent.unfit.contains(site.name))) {
+      if (proposed.find_decoy(site.name) == nullptr) {
         refuse(No::kListing, site.name);
+      } else if (!site.unlisted && has(proposed.unlisted, site.name)) {
+        const bool is_unfit =
+            intent.unfit.contains(site.name) || refusals.stands(No::kUnfit, site.name);
+        refuse(is_unfit ? No::kUnfit : No::kListing, site.name);
       }
     }
   }
   for (const Decoy& site : proposed.decoys) {
     refusals.take_back(No::kListing, site.name);
+    refusals.take_back(No::kUnfit, site.name);
   }
 }
 

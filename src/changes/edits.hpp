@@ -32,6 +32,10 @@ struct Intent {
   std::string removes;
   // The sites that a survey or a missing consent unlists. A survey may list them again.
   std::set<std::string> unfit;
+  // The site whose new profile has the same visits as its last.
+  std::string recounts;
+  // That node may go even if it holds a link closed, or may have streams.
+  bool forces = false;
 };
 
 // Notes what the change refuses, and what it takes back. Throws Error if it would end an opt-out.

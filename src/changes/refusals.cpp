@@ -8,7 +8,7 @@ namespace refract::ctl {
 namespace {
 
 const char* name_of(No kind) {
-  constexpr std::array kNames{"node", "backplane_key", "opt_out", "consent", "listing"};
+  constexpr std::array kNames{"node", "backplane_key", "opt_out", "consent", "listing", "unfit"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

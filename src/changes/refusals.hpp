@@ -23,8 +23,10 @@ enum class No : uint8_t {
   kOptOut,
   // it has ended its consent to POSTs;
   kConsent,
-  // or the operator has removed or unlisted it.
+  // the operator has removed or unlisted it;
   kListing,
+  // or a survey has found it unfit, and unlisted it until one passes.
+  kUnfit,
 };
 
 // A peer key follows from a name and an id.

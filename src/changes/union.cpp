@@ -81,7 +81,8 @@ std::optional<std::string> add_decoy(const config::Fleet& fleet, const Branch& b
     ours.profile = copy_of(branch, theirs.profile, all);
     ours.earlier_profiles.clear();
   }
-  const bool is_wanted = !theirs.unlisted && !all.state.refusals.stands(No::kListing, ours.name);
+  const bool is_wanted = !theirs.unlisted && !all.state.refusals.stands(No::kListing, ours.name) &&
+                         !all.state.refusals.stands(No::kUnfit, ours.name);
   const bool is_new = is_wanted && (table == nullptr || ours.unlisted);
   const auto flaw = is_new ? all.flaw_of(fleet, read_ours(all, ours.profile)) : std::nullopt;
   if (table == nullptr && !flaw) {
@@ -92,6 +93,9 @@ std::optional<std::string> add_decoy(const config::Fleet& fleet, const Branch& b
                            {"learned", std::to_string(ours.learned)},
                            {"max_flows", std::to_string(ours.max_flows)},
                            {"unlisted", fmt::to_string(!is_wanted)}});
+    if (ours.recorded != 0) {
+      all.text.set(ours.name, {"recorded", std::to_string(ours.recorded)});
+    }
   } else if (is_new && !flaw) {
     all.text.set(ours.name, {"unlisted", "false"});
   }

@@ -9,6 +9,7 @@
 namespace refract::config {
 namespace {
 
+// A new key needs no new version, but a line in fleet_releases.cpp.
 constexpr unsigned kVersion = 1;
 constexpr unsigned kMost = 100'000'000;
 
@@ -114,6 +115,7 @@ Decoy read_decoy(Section& section) {
   section.number("port", decoy.port, 1, UINT16_MAX);
   section.required("profile", decoy.profile);
   section.number("learned", decoy.learned, 0, UINT32_MAX);
+  section.number("recorded", decoy.recorded, 0, UINT32_MAX);
   section.optional("earlier_profiles", decoy.earlier_profiles);
   section.number("max_flows", decoy.max_flows, 1, kMost);
   section.optional("unlisted", decoy.unlisted);

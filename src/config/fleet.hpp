@@ -105,6 +105,8 @@ struct Decoy {
   std::string profile;
   // When that was listed, in seconds since 1970; 0 if nobody knows.
   unsigned learned = 0;
+  // When its visits were recorded, if a count has listed them anew since; else 0.
+  unsigned recorded = 0;
   // Those that it replaced, newest first. Relays still play them for clients that were away.
   std::vector<std::string> earlier_profiles;
   // Concurrent refracted flows on one relay.
@@ -114,6 +116,7 @@ struct Decoy {
   // Out of use for now, as after a failed survey. It keeps its place, settings and profiles.
   bool unlisted = false;
 
+  [[nodiscard]] unsigned visits_date() const { return recorded != 0 ? recorded : learned; }
   bool operator==(const Decoy&) const = default;
 };
 

@@ -46,9 +46,6 @@ std::shared_ptr<const Catalogue::Script> Catalogue::add_profile(Bytes stored,
     script = std::make_shared<const Script>(std::move(stored));
   }
   for (const cover::Profile* each : {&script->whole, &script->starter}) {
-    if (const auto held = profile(each->id); held && held->host != each->host) {
-      throw Error("by chance it has the id of a profile of {}; learn it again", held->host);
-    }
     profiles_.try_emplace(each->id, script, each);
   }
   for (const cover::Share& share : script->shares) {
@@ -89,6 +86,11 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
   decoys_.push_back({decoy, add_profile(std::move(stored_profile), earlier),
                      old != nullptr ? old->use : std::make_shared<Use>()});
   Decoy& added = decoys_.back();
+  for (const cover::Profile* each : {&added.script->whole, &added.script->starter}) {
+    if (const auto held = profile(each->id); held->host != each->host) {
+      throw Error("by chance it has the id of a profile of {}; learn it again", held->host);
+    }
+  }
   added.dealer = std::make_shared<cover::Dealer>(place_, old != nullptr ? old->dealer->turn() : 0);
   added.current = {added.script->whole.id};
   for (const cover::Share& each : added.script->shares) {

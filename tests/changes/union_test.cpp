@@ -38,13 +38,36 @@ TEST_F(UnionTest, ListsASiteThatOnlyTheOtherHas) {
   EXPECT_EQ(site.port, 8443);
 }
 
-TEST_F(UnionTest, ListsASiteThatOnlyASurveyHadUnlisted) {
-  other.change();
-  chosen.change([](config::FleetText& text, Intent& intent) {
-    text.set("a.test", {"unlisted", "true"});
-    intent.unfit = {"a.test"};
-  });
+void find_unfit(config::FleetText& text, Intent& intent) {
+  text.set("a.test", {"unlisted", "true"});
+  intent.unfit = {"a.test"};
+}
+
+TEST_F(UnionTest, ListsNoSiteThatEitherSurveyHasFoundUnfitAndLeavesItToTheNext) {
+  const Folder shared = chosen;
+  for (Folder* surveyed : {&chosen, &other}) {
+    chosen = other = shared;
+    other.change();
+    surveyed->change(find_unfit);
+    EXPECT_TRUE(merged("a.test").unlisted);
+    EXPECT_FALSE(chosen.state.refusals.stands(No::kListing, "a.test"));
+    chosen.set("a.test", "unlisted", "false");
+    chosen.change();
+    EXPECT_TRUE(chosen.lists("a.test"));
+  }
+}
+
+TEST_F(UnionTest, ListsASiteThatHasSincePassedTheOthersSurvey) {
+  chosen.change(find_unfit);
+  other = chosen;
+  other.set("a.test", "unlisted", "false");
   EXPECT_FALSE(merged("a.test").unlisted);
+}
+
+TEST_F(UnionTest, KeepsARelayThatOnlyTheOtherHas) {
+  other.append(relay_table("relay1", 3));
+  merged("a.test");
+  EXPECT_TRUE(chosen.lists("relay1"));
 }
 
 TEST_F(UnionTest, ListsASiteThatTheOtherHasKnowinglyListedAgain) {

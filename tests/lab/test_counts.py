@@ -1,5 +1,6 @@
 """An operator counts a listed site, by its log and by a tap, and users go on through it."""
 
+import json
 import gzip
 import signal
 import subprocess
@@ -61,10 +62,12 @@ def paths(lab):
 
 def count(lab, files, tmp_path, public, *source):
     (tmp_path / "public").write_text("\n".join(public))
+    assert ctl(lab, "set", "news.example", "learned", 1_700_000_000).returncode == 0
     said = ctl(lab, "decoy", "count", "news.example", *source, "--pause", 0,
                "--public", tmp_path / "public")
     assert said.returncode == 0, said.stderr
     assert f"{files.type}: drawn by their counts" in said.stdout
+    assert json.loads(ctl(lab, "status", "--json").stdout)["decoys"][0]["age_days"] > 365
 
 
 def per_visit(lab, wanted):

@@ -83,9 +83,12 @@ def test_a_relay_that_reads_of_its_removal_delivers_no_more():
             sockets = ["ss", "-Htnoi", "dport", "=", PORT]
             wait_until(lambda: re.search(r"(?s)persist.*backoff:[2-9]", lab.output(relay, sockets)),
                        "the site's window to stay shut", 60)
+            remove = [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "relay", "remove",
+                      relay.name]
             faults.cut(lab, relay)
-            lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab),
-                                    "relay", "remove", relay.name])
+            assert "may only be cut off" in lab.run("operator", remove, capture_output=True,
+                                                    text=True).stderr
+            lab.output("operator", [*remove, "--force"])
             assert read(program) == (b"", "error")
             wait_until(lambda: not lab.output(relay, sockets), "the relay to reset the site", 30)
             arrived, ending = read(site)

@@ -54,6 +54,8 @@ def test_users_are_served_beside_a_lost_tap_whose_link_outlasts_every_restart(la
                    in ctl(lab, "status").stdout, "the status")
         refused = ctl(lab, "warden", "remove", "warden0")
         assert refused.returncode == 1 and "tap0 may have missed flows" in refused.stderr
+        refused = ctl(lab, "set", "warden0", "taps", '["tap1", "tap2"]')
+        assert refused.returncode == 1 and "tap0 may have missed flows" in refused.stderr
 
         faults.inject(lab, "kill", "warden0")
         for job in (hook.JOB, routers.JOB):

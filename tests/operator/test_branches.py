@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import shutil
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -273,3 +274,33 @@ def test_an_unsent_change_does_not_cost_the_nodes_their_backplane_key(ctl: Opera
     ctl("recover")
     ctl("apply")
     assert (ctl.root / "relay0/keys/backplane.key").read_text() == key
+
+
+def test_a_key_that_a_given_up_branch_has_retired_stays_retired(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    earlier = shutil.copytree(ctl.root / "relay0", ctl.root / "earlier")
+    ctl("key", "retire")
+    # As if the relay had been away.
+    shutil.copytree(earlier, ctl.root / "relay0", dirs_exist_ok=True)
+    ctl.restore()
+    with ctl.not_reaching("tap0"):
+        ctl("set", "limits", "streams_per_tunnel", "99", ok=False)
+    assert "Key 1 stays retired" in ctl("recover", "--from=relay0")
+    ctl("apply")
+    assert not [key for name in ("station", "tap0", "relay0")
+                for key in ctl.root.glob(f"{name}/keys/*-1.key")]
+    assert "streams_per_tunnel = 99" in (ctl.root / "tap0/fleet.toml").read_text()
+
+
+def test_a_restored_folder_visits_no_site_and_invites_nobody(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    site = ctl.decoys()[0]
+    ctl("decoy", "opt-out", site["name"])
+    ctl.restore()
+    profile = shutil.copy(ctl.folder / site["profile"], ctl.root / "copy.profile")
+    for words in (("invite",), ("decoy", "check", site["name"]),
+                  ("decoy", "count", site["name"], "--log", profile),
+                  ("profile", "count", profile, "--log", profile), ("profile", "probe", profile)):
+        assert "run `refractctl recover`" in ctl(*words, ok=False), words

@@ -219,10 +219,12 @@ def test_recover_from_keeps_a_relays_key_until_that_is_given_up(ctl: Operator) -
     with ctl.not_reaching("relay0"):
         ctl("relay", "add", "spare", "--address", "127.0.0.20", *NO_NAT, ok=False)
         exported = exported_key(ctl, "spare")
-    ctl("recover", "--from=relay0")
+    assert "spare stays listed" in ctl("recover", "--from=relay0", ok=False)
     key = ctl.folder / "keys/node-spare.key"
     assert key.read_text() == exported
-    ctl("apply", "--give-up", "spare")
+    assert "--give-up spare" in ctl("relay", "remove", "spare", ok=False)
+    ctl("apply", "--give-up", "spare", ok=False)
+    ctl("relay", "remove", "spare")
     assert not key.exists()
 
 
@@ -306,8 +308,9 @@ def test_a_relay_that_only_the_other_folder_lists_is_not_given_up_unasked(ctl: O
     ctl.give_up_relays_branch(["relay", "add", "theirs", "--address", "127.0.0.20", *NO_NAT],
                               ["bundle"])
     with ctl.not_reaching("relay0"):
-        assert "--give-up theirs" in ctl("apply", ok=False)
+        assert "--give-up theirs" in ctl("relay", "remove", "theirs", ok=False)
     ctl("apply", "--give-up", "theirs")
+    assert '"theirs"' in (ctl.root / "relay0/fleet.toml").read_text()
 
 
 @pytest.mark.parametrize("command", [["apply"], ["export", "east", "../out"]])

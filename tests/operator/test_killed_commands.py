@@ -65,7 +65,7 @@ def test_a_killed_removal_does_not_hold_up_a_stop_from_a_read_only_folder(ctl):
 @pytest.mark.parametrize("kind", ["decoy", "relay"])
 def test_a_removal_that_is_killed_finishes_when_it_is_run_again(ctl, kind):
     name = "relay9" if kind == "relay" else ctl.decoys()[0]["name"]
-    ctl("relay", "add", "relay9", "--address", "198.19.129.9", *NO_NAT)
+    ctl("relay", "add", "relay9", "--address", "127.0.0.9", *NO_NAT)
     ctl.back_up()
     # The nodes are told only after the last sync, so they stay as the backup has them.
     for step in itertools.count(1):

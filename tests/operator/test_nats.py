@@ -57,15 +57,25 @@ def test_a_second_relay_on_a_host_has_its_statements(ctl: Operator) -> None:
 class TestAnUpgrade:
     @pytest.fixture
     def daemons(self, tmp_path):
-        """The tap says that it has another version."""
+        """The tap says that it has an earlier version."""
         shutil.copy(BIN / "refract-relay", tmp_path)
         tap = shutil.copy(BIN / "refract-tap", tmp_path / "refract-tap")
         version = subprocess.check_output([tap, "--version"]).split()[-1]
         ours = b"(?<!LIBBPF_)" + re.escape(version) + b"(?=\0)"
-        tap.write_bytes(re.sub(ours, b"9" + version[1:], tap.read_bytes()))
+        tap.write_bytes(re.sub(ours, b"0.5.0", tap.read_bytes()))
         return tmp_path
 
     def test_status_asks_nothing_whose_answer_an_older_node_would_refuse(self, ctl):
         ctl("apply")
         assert len({node["version"] for node in json.loads(ctl("status", "--json"))["nodes"]}) == 2
         assert "NAT" not in ctl("status")
+
+    def test_no_change_is_made_that_an_older_node_could_not_read(self, ctl):
+        ctl("apply")
+        before = files(ctl.folder)
+        said = ctl("set", "relay0", "nat64_prefixes", "none", ok=False)
+        assert "tap0 runs version 0.5.0, which cannot read relay.nat64_prefixes" in said
+        assert files(ctl.folder) == before
+        ctl("set", "relay0", "public_addresses", "none")
+        ctl.edit('name = "tap0"', 'name = "tap0"\nSecond_Way = false')
+        assert "cannot read tap.second_way" in ctl("drain", "relay0", ok=False)

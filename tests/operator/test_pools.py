@@ -51,6 +51,12 @@ def test_a_tap_that_is_down_holds_no_batch_up(ctl):
     assert states(ctl.root / "relay0") == ["open"]
 
 
+def test_a_batch_brings_no_posts_to_a_site_that_has_not_consented(ctl):
+    stored = another_profile(0)
+    body = zlib.decompress(stored[21:]).replace(b"GET /", b"PUT /", 1)
+    assert "has not consented" in add_batch(ctl, stored[:21] + zlib.compress(body), ok=False)
+
+
 def test_a_bad_batch_is_refused_and_a_damaged_pool_holds_nothing_up(ctl):
     old = (ctl.folder / ctl.decoys()[0]["profile"]).read_bytes()
     assert "learn it again" in add_batch(ctl, old, ok=False)

@@ -37,6 +37,10 @@ def test_sites_are_learned_in_the_bundles_version_until_the_operator_raises_it(t
     ctl("apply")
     before = contents(folder)
     assert learned_version() == 5
+    (folder / "bundle.txt").rename(tmp_path / "public.txt")
+    assert learned_version() == 5
+    assert "would cut off clients" in ctl(*add, ok=False)
+    (tmp_path / "public.txt").rename(folder / "bundle.txt")
     for words in (add, ("decoy", "add-batch", newest)):
         assert "would cut off clients" in ctl(*words, ok=False)
     assert contents(folder).items() >= before.items()

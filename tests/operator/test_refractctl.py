@@ -2,6 +2,7 @@
 
 import configparser
 import fcntl
+import hashlib
 import itertools
 import json
 import os
@@ -9,6 +10,7 @@ import shutil
 import subprocess
 import time
 import tomllib
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -230,7 +232,8 @@ def test_a_removal_that_is_killed_at_any_step_is_whole_or_not_at_all(ctl, listed
             (tmp_path / path).unlink()
         shutil.copytree(start, tmp_path, dirs_exist_ok=True)
         kill = f"inject=fsync:signal=KILL:when={step}"
-        if traced(tmp_path, [kind, "remove", name], "-e", kill).returncode == 0:
+        words = [kind, "remove", name, *["--force"] * (kind == "relay")]
+        if traced(tmp_path, words, "-e", kill).returncode == 0:
             break
         traced(tmp_path, ["apply"])
         assert (tmp_path / own).exists() == (name in (tmp_path / "fleet.toml").read_text())
@@ -260,7 +263,7 @@ def test_stop_fails_for_a_node_that_it_cannot_order_and_only_start_undoes_it(ctl
 
 def test_a_new_node_gets_neither_the_id_nor_the_key_of_a_removed_one(ctl, tmp_path):
     ctl("export", "relay0", "out")
-    ctl("relay", "remove", "relay0")
+    ctl("relay", "remove", "relay0", "--force")
     shutil.copy(tmp_path / "out/keys/node-relay0.key", tmp_path / "keys")
     ctl("relay", "add", "relay0", "--address", "127.0.0.3", *NO_NAT)
     assert tomllib.loads((tmp_path / "fleet.toml").read_text())["relay"][0]["id"] == 3
@@ -371,6 +374,78 @@ def test_a_clock_that_is_far_behind_signs_no_expired_bundle(ctl, tmp_path, learn
                              cwd=tmp_path, capture_output=True, text=True)
               for day in ("2027-01-01 00:00:00", "2025-01-01 00:00:00")]
     assert signed[0].returncode == 0 and "clock" in signed[1].stderr
+    assert "2028-01-01" in ctl("bundle", "show", "bundle.txt")
+
+
+def test_a_change_under_a_date_that_is_far_ahead_holds_up_no_later_one(ctl, tmp_path, listed):
+    def on(day, *words):
+        return subprocess.check_output(["unshare", "--net", *on_day(f"{day} 00:00:00"),
+                                        BIN / "refractctl", *words], cwd=tmp_path, text=True)
+
+    on("2092-01-01", "apply")
+    assert "Signed a new" in on("2090-01-01", "decoy", "opt-out", "files.example")
+    on("2090-01-01", "bundle")
+    shown = on("2090-01-01", "bundle", "show", "bundle.txt")
+    assert "2091-01-01" in shown and "files.example" not in shown
+
+
+def test_a_new_station_key_is_not_one_that_was_lying_about(ctl, tmp_path, listed):
+    for half in ("tag", "relay"):
+        shutil.copy(tmp_path / f"keys/{half}-1.key", tmp_path / f"keys/{half}-2.key")
+    ctl("key", "rotate")
+    assert len({key.read_text() for key in tmp_path.glob("keys/*-[12].key")}) == 4
+
+
+def test_a_bundle_can_be_signed_after_the_last_decoy_has_opted_out(ctl, listed):
+    ctl("decoy", "opt-out", "files.example")
+    ctl("decoy", "opt-out", "news.example", ok=False)
+    said = ctl("bundle")
+    assert said.count("opted out") == 2 and "news.example" not in said
+
+
+def test_a_profile_that_has_anothers_id_is_refused(ctl, tmp_path, learned):
+    stored = learned["files"].read_bytes()
+    pieces = zlib.decompress(stored[21:]).split(b"files.example")
+
+    def body(number):
+        return f"{number:05x}.example".encode().join(pieces)
+
+    def add(number, ok):
+        name = f"{number:05x}.example"
+        (tmp_path / "new").write_bytes(stored[:21] + zlib.compress(body(number)))
+        note_passed(tmp_path, name, "192.0.2.1")
+        return ctl("decoy", "add", name, "--address=192.0.2.1", "--profile=new", ok=ok)
+
+    # An id has 32 bits, so two of about 80,000 are equal.
+    seen = {}
+    for second in range(0x100000):
+        first = seen.setdefault(hashlib.blake2b(body(second), digest_size=32).digest()[:4], second)
+        if first != second:
+            break
+    add(first, ok=True)
+    assert "have the same id" in add(second, ok=False)
+
+
+def test_export_new_goes_on_with_a_node_whose_export_failed(ctl, tmp_path):
+    (tmp_path / "out").mkdir()
+    (tmp_path / "out/relay0").touch()
+    ctl("export-new", "out", ok=False)
+    (tmp_path / "out/relay0").unlink()
+    ctl("export-new", "out")
+    for name in ("relay0", "tap0"):
+        key = f"keys/node-{name}.key"
+        assert (tmp_path / "out" / name / key).read_text() == (tmp_path / key).read_text()
+
+
+@pytest.mark.parametrize("words, cause", [
+    (("warden0", "taps", '["tap0", "tpa1"]'), 'lists no tap named "tpa1"'),
+    (("tap1", "clients", "198.51.100.0/24"), "tap1 cannot carry all clients of tap0")])
+def test_set_meets_the_checks_of_a_new_warden(ctl, words, cause):
+    ctl("tap", "add", "tap1", "--address=127.0.0.4", *TAP[5:])
+    ctl("warden", "add", "warden0", "--address=127.0.0.5", "--taps", "tap0", "tap1")
+    assert cause in ctl("set", *words, ok=False)
+    ctl("tap", "remove", "tap1")
+    ctl("set", "limits", "streams_per_tunnel", "99")
 
 
 def test_any_change_renews_a_bundle_that_has_spent_half_of_its_life(ctl, tmp_path, learned):

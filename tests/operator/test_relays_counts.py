@@ -36,6 +36,22 @@ def test_a_drain_waits_for_streams_and_not_for_idle_tunnels(ctl, report):
     assert "is idle" in ctl("drain", "relay0", "--wait=0")
 
 
+def test_a_relay_is_removed_only_once_it_has_nothing_to_deliver(ctl, report):
+    def firewall(*words):
+        subprocess.run(["nsenter", f"--net=/proc/{ctl.host.pid}/ns/net", "nft", *words], check=True)
+
+    report("streams 1")
+    assert "relay0 has 1 streams" in ctl("relay", "remove", "relay0", ok=False)
+    ctl("drain", "relay0", "--wait=0", ok=False)
+    assert "relay0 has 1 streams" in ctl("set", "relay0", "id", "70", ok=False)
+    report("streams 0")
+    firewall("""table ip wall { chain input { type filter hook input priority 0
+                                              ip daddr 198.19.128.1 tcp dport 7300 reject; }; }""")
+    assert "relay0 does not answer" in ctl("relay", "remove", "relay0", ok=False)
+    firewall("delete table ip wall")
+    ctl("relay", "remove", "relay0")
+
+
 def test_status_names_the_tap_to_which_long_datagrams_are_lost(ctl, report):
     for count in (0, 1):
         report(f'tap_narrow{{tap="tap0"}} {count}')

@@ -157,7 +157,8 @@ def test_exported_nodes_start_and_take_orders(stored):
             order("warden", "remove", f"warden{number}", "--force")
         for number in range(1, TAPS[stored.name]):
             order("tap", "remove", f"tap{number}")
-        for words in (["relay", "remove", "relay1"], ["stop"], ["start"], ["key", "retire"]):
+        for words in (["relay", "remove", "relay1", "--force"], ["stop"], ["start"],
+                      ["key", "retire"]):
             done = order(*words)
             assert done.returncode == 0, done.stderr
         assert answering() == {"tap0", "relay0"}
@@ -241,6 +242,13 @@ def test_what_the_operator_had_refused_stays_refused(stored) -> None:
     refusals = json.loads((stored / "station/state.txt").read_text().split("\n", 1)[1])["refusals"]
     assert set(refusals["node"]) == {"relay1 5", "tap1 2", "tap2 3"}
     assert len(refusals["backplane_key"]) == 1
+
+
+@pytest.mark.parametrize("stored", ["5b999a08"], indirect=True)
+def test_a_site_that_a_survey_has_unlisted_can_be_kept_so(stored) -> None:
+    assert "refused    app.example" in daily_survey(stored)
+    ctl(stored, "set", "app.example", "unlisted", "true")
+    assert "skipped    app.example" in daily_survey(stored)
 
 
 @pytest.mark.parametrize("stored", ["0.5.0"], indirect=True)

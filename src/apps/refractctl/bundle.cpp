@@ -41,7 +41,8 @@ void add_bundle(CLI::App& app) {
     }
     const io::FleetFiles files = fleet_files(*bundle);
     const bool delivered = try_change(files, [&](Change& change) {
-      if (change.fleet.decoys.empty()) {
+      // With none, it can still tell users that the last has opted out.
+      if (change.fleet.decoys.empty() && (change.fleet.opted_out.empty() || !published(files))) {
         throw Error(
             "a bundle needs a decoy; list one with `refractctl decoy survey` or `decoy add`");
       }

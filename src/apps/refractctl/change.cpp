@@ -212,7 +212,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
       require_heard(state, relay);
     }
   }
-  require_safe(files, change, fleet);
+  require_safe(files, change, release);
   note_refusals(change.in_force, fleet, intent, state.refusals);
   note_former_starters(files, fleet, change.state, state);
   if (fleet.handoffs == release.last_switch.stopped) {
@@ -403,6 +403,32 @@ void require_current(const State& state, const config::Fleet& fleet,
   }
 }
 
+void require_current(const FleetFiles& files) {
+  if (exists(files.fleet_path())) {
+    const config::Fleet fleet = files.fleet();
+    // Before the state is read, since a change that is under way writes that first.
+    const std::vector<Holding> nodes = visit(files, fleet.nodes());
+    require_current(read_unchecked_state(files), fleet, nodes);
+  }
+}
+
+void require_informed(const FleetFiles& files, const config::Fleet& fleet, const State& state,
+                      const std::vector<Holding>& nodes) {
+  require_current(state, fleet, nodes);
+  if (std::ranges::any_of(nodes, [&](const Holding& held) { return files.exported(held.node); }) &&
+      std::ranges::all_of(nodes, [](const Holding& held) { return held.failure.has_value(); })) {
+    throw Error(
+        "no node answers, so this folder may lack a site's opt-out; try again once `refractctl "
+        "status` shows one running");
+  }
+  for (const std::string& host : state.refusals.standing(No::kOptOut)) {
+    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
+      throw Error("{} has lost the opt-out of {}; run `refractctl apply`", FleetFiles::kFleetName,
+                  host);
+    }
+  }
+}
+
 bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving,
                 const std::set<std::string>& forgone) {
   const FolderLock lock(files);
@@ -437,11 +463,6 @@ void save_edits(const FleetFiles& files, const FolderLock&, const std::vector<Ho
 
 void change_fleet(const FleetFiles& files, const Edit& edit) {
   require_delivered(try_change(files, edit));
-}
-
-void change_setting(const FleetFiles& files, std::string_view target,
-                    const config::FleetText::Setting& setting) {
-  change_fleet(files, [&](Change& change) { change.text.set(target, setting); });
 }
 
 }  // namespace refract::ctl

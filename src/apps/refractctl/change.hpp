@@ -65,10 +65,8 @@ using Edit = std::function<void(Change&)>;
                               std::string_view leaving = "",
                               const std::set<std::string>& forgone = {});
 
-// These throw Error instead.
+// This throws Error instead.
 void change_fleet(const io::FleetFiles& files, const Edit& edit);
-void change_setting(const io::FleetFiles& files, std::string_view target,
-                    const config::FleetText::Setting& setting);
 
 // Makes a change of whatever was edited by hand, and sends nothing. No file may leave the folder
 // before a state describes it, or a restore would take it back.
@@ -78,5 +76,12 @@ void save_edits(const io::FleetFiles& files, const FolderLock& lock,
 // Throws Error if one of the nodes holds what the folder has not seen.
 void require_current(const State& state, const config::Fleet& fleet,
                      const std::vector<Holding>& nodes);
+// The same for a command that changes nothing, but visits a site or sends users to it. A restored
+// folder does not know which sites have opted out since.
+void require_current(const io::FleetFiles& files);
+// For one that visits much, and may run unattended: also if no node answers, or an editor's older
+// copy of the fleet file has lost an opt-out.
+void require_informed(const io::FleetFiles& files, const config::Fleet& fleet, const State& state,
+                      const std::vector<Holding>& nodes);
 
 }  // namespace refract::ctl

@@ -1,6 +1,7 @@
 // refractctl decoy check
 
 #include "apps/refractctl/captures.hpp"
+#include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_check.hpp"
@@ -113,6 +114,7 @@ std::optional<io::Sending> check_addresses(const Examiner& examiner, const Check
 }
 
 void check_decoy(const io::FleetFiles& files, const CheckOptions& options) {
+  require_current(files);
   const Examiner examiner(files);
   examiner.require_consent(options.host);
   Findings findings;

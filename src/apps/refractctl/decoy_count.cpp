@@ -44,6 +44,7 @@ cover::Profile profile_to_count(const io::Path& path) {
 
 void count_profile(const io::FleetFiles& files, const CountOptions& options) {
   require_not_archive(options.subject);
+  require_current(files);
   const cover::Profile profile = profile_to_count(options.subject);
   std::vector<IpAddress> addresses;
   for (const std::string& word : options.addresses) {
@@ -60,6 +61,8 @@ void count_profile(const io::FleetFiles& files, const CountOptions& options) {
 
 void count_decoy(const io::FleetFiles& files, const CountOptions& options) {
   const Examiner examiner(files);
+  const std::vector<Holding> nodes = visit(files, examiner.fleet.nodes());
+  require_informed(files, examiner.fleet, read_state(files), nodes);
   const config::Decoy& before = listed_decoy(examiner.fleet, options.subject);
   const io::Path path = files.resolve(before.profile);
   const std::string hash = io::content_hash(io::read_file(path));
@@ -74,6 +77,7 @@ void count_decoy(const io::FleetFiles& files, const CountOptions& options) {
     std::ranges::transform(decoy.addresses, std::back_inserter(listing.addresses),
                            &IpAddress::to_string);
     list_decoy(files, change, listing);
+    change.intent.recounts = decoy.name;
     // It stays in the surveys' care, and they do not take this for another's profile.
     if (auto record = parse_record(read_record(files, change.state, decoy.name));
         record && record->profile == hash) {

@@ -191,7 +191,7 @@ Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
   // Users repeat what a profile holds. Its consent may have ended, or never been given.
-  const bool posts = record && job.table && !options.consent.posts &&
+  const bool posts = job.table && !options.consent.posts &&
                      !file_holds_only_get(files.resolve(job.table->profile));
   const std::string stored = job.table ? files.read(job.table->profile).value_or("") : "";
   const std::string listed = io::content_hash(stored);
@@ -436,9 +436,16 @@ void check_consent(const io::FleetFiles& files, const Examiner& examiner,
 // Returns the lock for relearning, if a consent has ended.
 io::Descriptor end_consents(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
   const State state = read_unchecked_state(files);
+  const config::Fleet fleet = files.fleet();
   std::vector<std::string> consenting;
   std::ranges::copy_if(hosts, std::back_inserter(consenting), [&](const std::string& host) {
-    return parse_record(read_record(files, state, host)).value_or(SiteRecord()).consent.posts;
+    // One that was listed by hand has no record, and has consented if its profile posts.
+    const auto record = parse_record(read_record(files, state, host));
+    const config::Decoy* table = fleet.find_decoy(host);
+    return record ? record->consent.posts
+                  : table != nullptr && !table->opted_out &&
+                        !state.refusals.stands(No::kConsent, host) &&
+                        !file_holds_only_get(files.resolve(table->profile));
   });
   if (consenting.empty()) {
     return io::Descriptor();
@@ -452,25 +459,6 @@ io::Descriptor end_consents(const io::FleetFiles& files, const std::vector<std::
   });
   fmt::print("A consent ends. If this survey is cut short, run it again, or `refractctl apply`.\n");
   return relearning;
-}
-
-// A restored folder does not know which sites have withdrawn since, and an editor's older copy of
-// the fleet file has lost them.
-void require_informed(const io::FleetFiles& files, const config::Fleet& fleet, const State& state,
-                      const std::vector<Holding>& nodes) {
-  require_current(state, fleet, nodes);
-  if (std::ranges::any_of(nodes, [&](const Holding& held) { return files.exported(held.node); }) &&
-      std::ranges::all_of(nodes, [](const Holding& held) { return held.failure.has_value(); })) {
-    throw Error(
-        "no node answers, so this folder may lack a site's opt-out; survey once `refractctl "
-        "status` shows one running");
-  }
-  for (const std::string& host : state.refusals.standing(No::kOptOut)) {
-    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
-      throw Error("{} has lost the opt-out of {}; run `refractctl apply`",
-                  io::FleetFiles::kFleetName, host);
-    }
-  }
 }
 
 std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::string>& hosts,

@@ -243,11 +243,12 @@ bool report_failures(const FleetFiles& files, const std::vector<Holding>& nodes,
 void export_node(const FleetFiles& files, std::string_view name, const io::Path& folder) {
   const config::Fleet fleet = files.fleet();
   const config::Node node = fleet.node(name);
-  files.make_key(FleetFiles::node_key(node));
+  const std::string key_file = FleetFiles::key_file(FleetFiles::node_key(node));
+  const std::string key = files.read(key_file).value_or(FleetFiles::new_key());
   std::vector<File> own = share_of(peer_files(files, fleet), fleet, node);
-  for (const std::string& file :
-       {FleetFiles::key_file(FleetFiles::node_key(node)), std::string(FleetFiles::kStateName),
-        std::string(FleetFiles::kSwitchName), std::string(FleetFiles::kFleetName)}) {
+  own.push_back({key_file, key});
+  for (const char* file :
+       {FleetFiles::kStateName, FleetFiles::kSwitchName, FleetFiles::kFleetName}) {
     if (const auto content = files.read(file)) {
       own.push_back({file, *content});
     }
@@ -259,6 +260,10 @@ void export_node(const FleetFiles& files, std::string_view name, const io::Path&
     writes.push_back(target.to_write(file->name, file->content));
   }
   io::write_files(writes);
+  // Last, since a node counts as exported once this folder has its key.
+  if (!files.exported(node)) {
+    io::write_files(std::array{files.to_write(key_file, key)});
+  }
   target.remove_retired_keys(fleet);
 }
 

@@ -53,6 +53,7 @@ Holding look_at(const FleetFiles& files, const config::Node& node) {
   const Json reply = ask(files, node, Json::object());
   Holding held{.node = node,
                .challenge = reply.at("challenge"),
+               .version = reply.at("version"),
                .state = reply.value("state", ""),
                .last_switch = Switch::parse(reply.value("switch", "")),
                .in_force = reply.value("in_force", io::Hashes()),

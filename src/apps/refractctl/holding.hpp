@@ -26,6 +26,7 @@ struct Holding {
   std::optional<std::string> failure;
   // An order that quotes this is taken only if no other has come since.
   std::string challenge;
+  std::string version;
   std::string state;
   Switch last_switch;
   io::Hashes in_force;

@@ -1,5 +1,8 @@
 #include "apps/refractctl/in_force.hpp"
 
+#include "apps/refractctl/survey.hpp"
+#include "apps/refractctl/wardens.hpp"
+#include "config/fleet_releases.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -107,6 +110,30 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
   }
 }
 
+// Taps take a relay whose id is not listed for dead, and its users' programs get errors. No byte
+// may follow an error, so the relay must be known to have none left to deliver.
+void require_relays_done(const FleetFiles& files, const Change& change,
+                         const config::Fleet& proposed) {
+  const bool may_ask = !names_with_node_keys(files).empty();
+  for (const config::Relay& relay : change.in_force.relays) {
+    if (std::ranges::count(proposed.relays, relay.id, &config::Node::id) > 0 ||
+        !may_run(files, relay) || (change.intent.forces && relay.name == change.intent.removes) ||
+        (may_ask ? io::is_known_down(relay) : relay.draining)) {
+      continue;
+    }
+    const auto status = ask_counters(files, relay, config::Role::kRelay);
+    if (!status || status->streams > 0) {
+      throw Error(
+          "{0} {1}, so it could deliver requests after their programs were told that they failed. "
+          "Drain it or stop its daemon first. If it is surely off, or stolen, run `refractctl "
+          "relay remove {0} --force`",
+          relay.name,
+          status ? fmt::format("has {} streams", status->streams)
+                 : "does not answer, and may only be cut off");
+    }
+  }
+}
+
 // A peer key follows from a name and an id, so an old id can let a removed node in again.
 void require_new_ids(const FleetFiles& files, const Change& change, const config::Fleet& proposed) {
   const unsigned last = change.last.last_id;
@@ -130,6 +157,28 @@ void require_new_ids(const FleetFiles& files, const Change& change, const config
           "the station has no {0} with id {1}, and that id may be a removed node's; make {2} agree "
           "with {4}, or give it id {3} if it is new",
           node.name, node.id, FleetFiles::kFleetName, last + 1, kSentName);
+    }
+  }
+}
+
+// A node refuses a whole fleet file for one key that it does not know, and with it every later
+// change, such as the drain that its upgrade needs. A key that was sent before holds up no change.
+void require_readable_by_nodes(const FleetFiles& files, const Change& change,
+                               const std::string& text) {
+  std::set<std::string> versions{REFRACT_VERSION};
+  for (const Holding& held : change.nodes) {
+    if (held.failure || !versions.insert(held.version).second) {
+      continue;
+    }
+    const auto sent = config::keys_unknown_to(
+        held.version, last_sent(files) == config::Fleet() ? "" : files.read(kSentName).value());
+    for (const std::string& key : config::keys_unknown_to(held.version, text)) {
+      if (!sent.contains(key)) {
+        throw Error(
+            "{} runs version {}, which cannot read {}; leave that out of {} until every node is "
+            "upgraded",
+            held.node.name, held.version, key, FleetFiles::kFleetName);
+      }
     }
   }
 }
@@ -186,11 +235,15 @@ void hold_new_taps_back(const FleetFiles& files, const Change& change, config::F
   }
 }
 
-void require_safe(const FleetFiles& files, const Change& change, const config::Fleet& proposed) {
+void require_safe(const FleetFiles& files, const Change& change, const Release& release) {
+  const config::Fleet& proposed = release.fleet;
+  require_readable_by_nodes(files, change, release.fleet_text);
   require_same_names(files, change, proposed);
   require_new_ids(files, change, proposed);
   require_drained_to_leave(files, change, proposed);
   require_drained_to_move(files, change, proposed);
+  require_relays_done(files, change, proposed);
+  require_sound_wardens(files, change, proposed);
 }
 
 void follow_removed_sites(const FleetFiles& files, const config::Fleet& in_force,

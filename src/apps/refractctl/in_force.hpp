@@ -14,8 +14,9 @@ config::Fleet fleet_in_force(const io::FleetFiles& files, const State& last,
 // Has each new tap only observe, unless its table makes the statement about source filters.
 void hold_new_taps_back(const io::FleetFiles& files, const Change& change, config::FleetText& text);
 
-// Throws Error if `proposed` would cut off a node that is in use, or undo its removal.
-void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
+// Throws Error if the release's fleet file would cut off a node that is in use, undo its removal,
+// or disarm a warden, or if a running node could not read it.
+void require_safe(const io::FleetFiles& files, const Change& change, const Release& release);
 
 // Sets the record of each site aside that has lost its table, or the next survey would list it
 // again. An edit that brings the table back brings the record back too.

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/inviter.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -54,6 +55,7 @@ void invite(const io::FleetFiles& files, InviteOptions options) {
     throw Error("{} is from another publisher; run `refractctl bundle`",
                 files.bundle_path().string());
   }
+  require_current(files);
   config::check_fresh(*bundle, io::wall_now());
   options.settings.expires =
       std::min<WallTime>(bundle->expires, io::wall_now() + std::chrono::days(options.days));

@@ -69,11 +69,19 @@ void Inviter::narrow_choices() {
   std::ranges::sort(choices_, {}, [](const Choice& choice) {
     return std::pair(choice.is_last_resort, choice.typical().size());
   });
-  const size_t named = settings_.decoys = std::min(settings_.decoys, choices_.size());
-  const auto is_short_up_to = [&](size_t end) {
+  size_t& named = settings_.decoys = std::min(settings_.decoys, choices_.size());
+  const auto size_up_to = [&](size_t end) {
     return sign(std::span(choices_).subspan(end - named, named), std::mem_fn(&Choice::typical))
-               .size() <= kShortLink;
+        .size();
   };
+  const auto is_short_up_to = [&](size_t end) { return size_up_to(end) <= kShortLink; };
+  const size_t wanted = named;
+  while (named > 1 && size_up_to(named) > config::kMaxInvitationText) {
+    --named;
+  }
+  if (named < wanted) {
+    fmt::print(stderr, "warning: a link has room for only {} of the decoys.\n", named);
+  }
   can_be_short_ = is_short_up_to(named);
   size_t kept = named;
   while (kept < choices_.size() && !choices_[kept].is_last_resort && is_short_up_to(kept + 1)) {

@@ -58,6 +58,13 @@ void rotate(const FleetFiles& files, bool copied) {
     change.copied = copied && keys.size() == 2;
     if (keys.size() == 1) {
       const unsigned next = keys[0] % UINT8_MAX + 1;
+      // A rotation that was given up may have left one, and sent it to a node since stolen.
+      if (std::ranges::count(change.last.keys, next) +
+                  std::ranges::count(change.in_force.keys, next) ==
+              0 &&
+          !bundle_has(files, next)) {
+        files.remove_station_key(next);
+      }
       files.make_station_key(next);
       change.text.set("station", {"keys", fmt::format("[{}, {}]", keys[0], next)});
     } else if (bundle_has(files, keys[1]) && !hands_out(files, change, keys[0])) {

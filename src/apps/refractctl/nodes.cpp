@@ -7,8 +7,6 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
-#include "apps/refractctl/survey.hpp"
-#include "apps/refractctl/wardens.hpp"
 #include "config/section.hpp"
 #include "wire/error.hpp"
 
@@ -105,8 +103,6 @@ void add_node(const CLI::App& add, const std::string& kind) {
     change.text.add(kind, settings);
     if (kind == "relay") {
       settle_way_out(change, name);
-    } else if (kind == "warden") {
-      require_one_route_group(change.fleet, add.get_option("--taps")->results());
     }
     // An earlier node of that name may have left its key, and may have been stolen.
     change.files[key_file_of(name)] = std::nullopt;
@@ -154,7 +150,8 @@ void confirm_tap(const CLI::App& confirm) {
   require_delivered(delivered);
 }
 
-void remove_node(const io::FleetFiles& files, const std::string& kind, const std::string& name) {
+void remove_node(const io::FleetFiles& files, const std::string& kind, const std::string& name,
+                 bool forces) {
   const std::string leaving = config::tidy(name);
   const auto lists = [&](const config::Fleet& fleet) {
     return std::ranges::any_of(fleet.nodes(), [&](const config::Node& node) {
@@ -162,6 +159,7 @@ void remove_node(const io::FleetFiles& files, const std::string& kind, const std
     });
   };
   const auto edit = [&](Change& change) {
+    change.intent.forces = forces;
     // The name may have gone to a node of the other kind since.
     if (std::ranges::count(change.fleet.nodes(), leaving, &config::Node::name) > 0 ||
         !change.lingers(files, lists)) {
@@ -183,22 +181,19 @@ CLI::App* add_kind(CLI::App& app, const std::string& kind) {
 
   CLI::App* remove = group->add_subcommand("remove", "Unlist a " + kind + "; drain it first");
   const CLI::Option* name = remove->add_option("NAME")->required();
-  // Removes a warden that cannot open a link; there is no gain to measure. Off, since nothing then
-  // keeps that link closed until its tap has caught up. Give it if that tap is gone, or will start
-  // empty. See journal/decisions/warden.md.
+  // Removes a warden that cannot open a link, or a relay that may have streams; there is no gain to
+  // measure. Off, since that link may then open too soon, and a request be done after its error.
+  // Give it if that tap or relay is gone. See journal/decisions/warden.md and
+  // journal/bugs/fixed/3470-a-removed-relay-delivers-after-the-error.md.
   const CLI::Option* force =
-      kind == "warden" ? remove->add_flag("--force")->description("Even if it holds a link closed")
-                       : nullptr;
+      kind == "tap"
+          ? nullptr
+          : remove->add_flag("--force")->description(
+                kind == "warden" ? "Even if it holds a link closed"
+                                 : "Even if it may have streams: it is surely off, or stolen");
   remove->callback([=] {
-    const io::FleetFiles files = fleet_files(*remove);
-    const std::string leaving = config::tidy(name->as<std::string>());
-    if (force != nullptr && force->count() == 0 &&
-        std::ranges::count(files.fleet().wardens, leaving, &config::Node::name) > 0) {
-      if (const auto cause = ask_between_changes(files, leaving).why_needed()) {
-        throw Error("{}", *cause);
-      }
-    }
-    remove_node(files, kind, leaving);
+    remove_node(fleet_files(*remove), kind, name->as<std::string>(),
+                force != nullptr && force->count() > 0);
   });
   return add;
 }

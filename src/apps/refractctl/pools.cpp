@@ -2,6 +2,7 @@
 
 #include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/site_records.hpp"
 #include "cover/learn/stocking.hpp"
 #include "cover/pool_index.hpp"
 #include "io/survey/profile_size.hpp"
@@ -90,6 +91,13 @@ void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch
   }
   if (const auto flaw = flaw_of(batch, tls::load_persona(persona_of(files, change.fleet)))) {
     throw Error("the batch does not suit {}: {}", decoy.name, *flaw);
+  }
+  const auto record = parse_record(read_record(files, change.state, decoy.name));
+  const bool may_post = !change.state.refusals.stands(No::kConsent, decoy.name) &&
+                        (!holds_only_get(listed) || (record && record->consent.posts));
+  if (!may_post && !holds_only_get(batch)) {
+    throw Error("{} has not consented to requests other than GET, which the batch holds",
+                decoy.name);
   }
   require_readable(files, change.fleet, batch.version, "the batch");
   batch.habits = listed.habits;

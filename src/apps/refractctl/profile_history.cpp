@@ -80,12 +80,16 @@ std::vector<std::string> earlier_names(const std::vector<std::string>& hashes,
   return names;
 }
 
-// Unless the change gives a time of its own.
-void note_learned(const config::Fleet& in_force, const config::Decoy& decoy,
-                  config::FleetText& text) {
-  const config::Decoy* was = in_force.find_decoy(decoy.name);
+// Unless the change gives a time of its own. Only after a count are the visits older than that.
+void note_learned(const Change& change, const config::Decoy& decoy, config::FleetText& text) {
+  const config::Decoy* was = change.in_force.find_decoy(decoy.name);
   if (decoy.learned <= (was != nullptr ? was->learned : 0)) {
     text.set(decoy.name, {"learned", std::to_string(io::wall_now().time_since_epoch() / 1s)});
+  }
+  const unsigned recorded =
+      was != nullptr && change.intent.recounts == decoy.name ? was->visits_date() : 0;
+  if (recorded != decoy.recorded && (was == nullptr || decoy.recorded == was->recorded)) {
+    text.set(decoy.name, {"recorded", std::to_string(recorded)});
   }
 }
 
@@ -163,7 +167,7 @@ std::set<std::string> keep_replaced_profiles(const FleetFiles& folder, const Cha
     }
     if (is_replaced || (!last.contains(decoy.name) && change.state.former.contains(decoy.name))) {
       relearned.insert(decoy.name);
-      note_learned(change.in_force, decoy, text);
+      note_learned(change, decoy, text);
     }
     for (const std::string& name : decoy.earlier_profiles) {
       const std::string hash = archive(name);

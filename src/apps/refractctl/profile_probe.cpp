@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
+#include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/site_check.hpp"
@@ -103,6 +104,7 @@ void keep_public(cover::Profile& profile, const io::Site& site, const std::strin
 void probe(const io::FleetFiles& files, const ProbeOptions& options) {
   require_not_archive(options.file);
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(options.file)));
+  require_current(files);
   const Examiner examiner(files);
   examiner.require_consent(profile.host);
   const std::vector<IpAddress> addresses = addresses_to_probe(profile.host, options);

@@ -1,5 +1,6 @@
 #include "apps/refractctl/profile_version.hpp"
 
+#include "apps/refractctl/folder.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "cover/profile.hpp"
 #include "wire/error.hpp"
@@ -15,19 +16,35 @@ std::string how_to_raise() {
       Profile::kNewestVersion);
 }
 
+// A starter has its profile's version, so the sites that were last sent stand in for a lost bundle.
+std::vector<Bytes> profiles_handed_out(const io::FleetFiles& files) {
+  std::vector<Bytes> stored;
+  if (const std::optional<config::Bundle> bundle = published(files)) {
+    std::ranges::transform(bundle->decoys, std::back_inserter(stored),
+                           &config::Bundle::Decoy::profile);
+  } else if (read_unchecked_state(files).serial != 0) {
+    const config::Fleet sent = last_sent(files);
+    for (const config::Decoy& site : sent.decoys.empty() ? sent.unlisted : sent.decoys) {
+      if (const auto content = files.read(site.profile)) {
+        stored.push_back(to_bytes(as_bytes(*content)));
+      }
+    }
+  }
+  return stored;
+}
+
 }  // namespace
 
 uint8_t profile_version_of(const io::FleetFiles& files, const config::Fleet& fleet) {
   if (fleet.profile_version != 0) {
     return fleet.profile_version;
   }
-  const std::optional<config::Bundle> bundle = published(files);
-  const auto is_older = [](const config::Bundle::Decoy& decoy) {
-    return Profile::parse(decoy.profile).version < Profile::kNewestVersion;
+  const std::vector<Bytes> handed_out = profiles_handed_out(files);
+  const auto is_older = [](const Bytes& stored) {
+    return Profile::parse(stored).version < Profile::kNewestVersion;
   };
-  return bundle && !bundle->decoys.empty() && std::ranges::all_of(bundle->decoys, is_older)
-             ? Profile::kLimitsVersion
-             : Profile::kNewestVersion;
+  return !handed_out.empty() && std::ranges::all_of(handed_out, is_older) ? Profile::kLimitsVersion
+                                                                          : Profile::kNewestVersion;
 }
 
 void require_readable(const io::FleetFiles& files, const config::Fleet& fleet, uint8_t version,

@@ -107,6 +107,8 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
     return !known.contains(mark);
   };
   config::BundleRoom room;
+  // By the id of a profile or a starter: its site, and whether it is new.
+  std::map<std::string, std::pair<std::string, bool>> owners;
   for (const config::Decoy& decoy : fleet.decoys) {
     for (const std::string& name : decoy.earlier_profiles) {
       if (const Stored earlier = read_profile(files, decoy, name);
@@ -115,17 +117,34 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
       }
     }
     const Stored stored = read_profile(files, decoy, decoy.profile);
-    const bool is_unjudged = is_new(mark_of(stored.content, decoy, bundle.persona));
-    if (!is_unjudged && room.is_closed()) {
-      continue;
+    const std::string mark = mark_of(stored.content, decoy, bundle.persona);
+    const bool is_unjudged = is_new(mark);
+    // Kept beside the mark, so that no other profile is read for the sake of a new one.
+    const std::string prefix = mark + " ids ";
+    const auto noted = known.lower_bound(prefix);
+    std::string ids =
+        noted != known.end() && noted->starts_with(prefix) ? noted->substr(prefix.size()) : "";
+    if (is_unjudged || ids.empty() || !room.is_closed()) {
+      const cover::Profile profile = parse_profile(stored, decoy);
+      if (const auto flaw = is_unjudged ? flaw_of(profile, persona) : std::nullopt) {
+        throw Error("{}: {} cannot be listed: {}", stored.path.string(), decoy.name, *flaw);
+      }
+      Bytes starter = cover::starter_profile(profile);
+      ids = fmt::format("{:08x}{:08x}", profile.id, cover::Profile::parse(starter).id);
+      if (!room.is_closed() && room.takes(starter)) {
+        bundle.decoys.push_back({decoy.name, decoy.addresses, decoy.port, std::move(starter)});
+      }
     }
-    const cover::Profile profile = parse_profile(stored, decoy);
-    if (const auto flaw = is_unjudged ? flaw_of(profile, persona) : std::nullopt) {
-      throw Error("{}: {} cannot be listed: {}", stored.path.string(), decoy.name, *flaw);
-    }
-    if (Bytes starter = room.is_closed() ? Bytes() : cover::starter_profile(profile);
-        room.takes(starter)) {
-      bundle.decoys.push_back({decoy.name, decoy.addresses, decoy.port, std::move(starter)});
+    sound.insert(prefix + ids);
+    for (const std::string& id : {ids.substr(0, 8), ids.substr(8)}) {
+      const auto& [other, is_new_too] =
+          owners.try_emplace(id, decoy.name, is_unjudged).first->second;
+      if (other != decoy.name && (is_unjudged || is_new_too)) {
+        throw Error(
+            "by chance the profiles of {} and {} have the same id, which relays refuse; learn the "
+            "newer again",
+            other, decoy.name);
+      }
     }
   }
   return bundle;
@@ -190,9 +209,12 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
   }
   station.issued = io::wall_now();
   station.expires = station.issued + life.value_or(kBundleLife);
+  // Either date may be the wrong one, and this bundle is valid by both.
   if (old && station.expires < old->issued) {
-    throw Error(
-        "a bundle signed now would expire before the last was signed; check this machine's clock");
+    station.expires = old->expires;
+    fmt::print(stderr,
+               "warning: the last bundle is dated far ahead of this machine's clock, so the new "
+               "one keeps its expiry. Once the clock is right, run `refractctl bundle`.\n");
   }
   // From the clock, so that serials keep rising even if the last one is forgotten.
   station.serial = std::max<uint64_t>(station.issued.time_since_epoch().count(),

@@ -68,6 +68,7 @@ bool file_holds_only_get(const io::Path& stored) try {
 }
 
 io::Descriptor lock_for_relearning(const io::FleetFiles& files) {
+  create_directories(files.resolve(record_name("")).parent_path());
   io::Descriptor records = open_records(files);
   io::checked(flock(records.get(), LOCK_SH), "lock the surveys' records");
   return records;

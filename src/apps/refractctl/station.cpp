@@ -69,7 +69,13 @@ void set_value(const io::FleetFiles& files, const std::string& target, const std
   } else if (config::tidy(key) == "draining" && (value == "true" || value == "false")) {
     require_delivered(set_draining(files, {target}, value == "true"));
   } else {
-    change_setting(files, target, {key, value});
+    change_fleet(files, [&](Change& change) {
+      change.text.set(target, {key, value});
+      // Also if a survey had unlisted it, and the file stays as it is.
+      if (config::tidy(key) == "unlisted" && value == "true") {
+        change.state.refusals.say(No::kListing, config::host_name(target), change.intent.mark);
+      }
+    });
   }
 }
 

@@ -56,7 +56,7 @@ io::Json use_of_decoys(const io::FleetFiles& files, const std::vector<NodeStatus
         won += use->second.second;
       }
     }
-    const auto age = io::wall_now().time_since_epoch() - 1s * decoy.learned;
+    const auto age = io::wall_now().time_since_epoch() - 1s * decoy.visits_date();
     rows.push_back({{"name", decoy.name},
                     {"flows", followed},
                     {"won", won},

@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "apps/refractctl/change.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -217,10 +216,14 @@ Standard::Standard(const io::FleetFiles& files)
   }
 }
 
-NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
-  const FolderLock lock(files);
-  const Standard standard(files);
-  return ask_status(files, standard, standard.fleet.node(name), false);
+std::optional<NodeStatus> ask_counters(const io::FleetFiles& files, const config::Node& node,
+                                       config::Role role) try {
+  NodeStatus status{node.name, role};
+  const std::string page = ask(files, node, io::Json::object()).at("metrics");
+  read_metrics(page, status);
+  return page.empty() ? std::nullopt : std::optional(status);
+} catch (const std::exception&) {
+  return std::nullopt;
 }
 
 std::vector<NodeStatus> survey(const io::FleetFiles& files, const std::string& tried) {

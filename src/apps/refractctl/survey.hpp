@@ -19,8 +19,9 @@ struct Standard {
   std::map<std::string, bool> fleet_files;
 };
 
-// While another command is under way, the folder and the node differ.
-NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name);
+// Only the counters. Nothing if it does not answer.
+std::optional<NodeStatus> ask_counters(const io::FleetFiles& files, const config::Node& node,
+                                       config::Role role);
 
 // Asks every node at once. The relay `tried` first tries its uplink, for up to 6 s.
 std::vector<NodeStatus> survey(const io::FleetFiles& files, const std::string& tried = "");

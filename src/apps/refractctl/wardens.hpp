@@ -1,12 +1,15 @@
 #pragma once
 
-// What commands on other nodes must ask of wardens.
+// The rules for a change that touches a warden, or its taps.
 
-#include "apps/refractctl/survey.hpp"
+#include "apps/refractctl/change.hpp"
 
 namespace refract::ctl {
 
-// Throws Error unless each name is a listed tap's, and every client of one can cross them all.
-void require_one_route_group(const config::Fleet& fleet, const std::vector<std::string>& taps);
+// Throws Error if `proposed` gives a warden taps that are not one route group's, or takes a tap
+// from a warden that holds its link. Says what the carrier must do if that tap is removed
+// altogether.
+void require_sound_wardens(const io::FleetFiles& files, const Change& change,
+                           const config::Fleet& proposed);
 
 }  // namespace refract::ctl

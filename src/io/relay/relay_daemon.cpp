@@ -69,6 +69,9 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
     parse_file(files.resolve(decoy.profile), [&](const std::string& stored) {
       settings->catalogue().add_decoy(decoy, to_bytes(as_bytes(stored)), known);
     });
+  }
+  // After those, so that a listed profile wins an id that an earlier one has too.
+  for (const config::Decoy& decoy : fleet.decoys) {
     for (const std::string& earlier : decoy.earlier_profiles) {
       parse_file(files.resolve(earlier), [&](const std::string& stored) {
         settings->catalogue().add_profile(to_bytes(as_bytes(stored)), known);
@@ -271,7 +274,8 @@ void report(const relay::Catalogue& catalogue, Metrics& metrics) {
     }
     if (decoy.listed.learned != 0) {
       metrics.gauge("refract_relay_decoy_learned_seconds",
-                    "When its profile was listed, since 1970", decoy.listed.learned, name);
+                    "When its visits were first listed, since 1970", decoy.listed.visits_date(),
+                    name);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include "crypto/aead.hpp"
 #include "io/station/descriptor.hpp"
 #include "io/station/http_server.hpp"
+#include "io/station/refusal.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -110,7 +111,10 @@ bool is_known_down(const config::Node& node) {
   constexpr timeval kPatience{.tv_sec = 2};
   checked(setsockopt(caller.get(), SOL_SOCKET, SO_SNDTIMEO, &kPatience, sizeof kPatience),
           "set a timeout");
-  return connect(caller.get(), &to.any, to.size()) != 0 && errno == ECONNREFUSED;
+  constexpr int kOn = 1;
+  checked(setsockopt(caller.get(), SOL_IP, IP_RECVERR, &kOn, sizeof kOn), "ask for ICMP errors");
+  return connect(caller.get(), &to.any, to.size()) != 0 && errno == ECONNREFUSED &&
+         !has_icmp_error(caller.get());
 }
 
 ControlPort::ControlPort(const config::Node& node, const Key& key, Answer answer) {

@@ -27,7 +27,8 @@ std::string content_of(const Json& reply);
 
 // Whether a control port answers there, under whatever key.
 bool takes_orders(const config::Node& node);
-// Whether its machine says that nothing listens on its port. Silence proves nothing.
+// Whether its machine says that nothing listens on its port. Silence, or a firewall's ICMP, proves
+// nothing.
 bool is_known_down(const config::Node& node);
 
 class HttpServer;

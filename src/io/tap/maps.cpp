@@ -65,8 +65,8 @@ Descriptor make_map(const Shape& shape) {
 
 [[noreturn]] void refuse_layout(const Path& folder) {
   throw Error(
-      "the state in {} has another version's layout: route traffic off the link, drain the tap "
-      "while that version's daemon runs, stop it, and use --detach",
+      "the state in {} has another version's layout: drain the tap while that version's daemon "
+      "runs, move its routes when `refractctl drain` says so, stop it, and use --detach",
       folder.string());
 }
 

@@ -4,17 +4,10 @@
 #include <poll.h>
 
 #include "io/station/boot_clock.hpp"
+#include "io/station/refusal.hpp"
 #include "io/station/socket_address.hpp"
 
 namespace refract::io {
-namespace {
-
-// A firewall's "port unreachable" fails a connect() just as a kernel's reset does. Only the former
-// is also left in the socket's queue of errors.
-bool has_icmp_error(int socket) { return recv(socket, nullptr, 0, MSG_ERRQUEUE) >= 0; }
-
-}  // namespace
-
 // A probe that cannot be sent is lost, as it might be on the wire.
 void TcpProber::probe(uint16_t relay, const Endpoint& control_port) {
   Descriptor link(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

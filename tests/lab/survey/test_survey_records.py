@@ -222,6 +222,16 @@ def test_a_consent_ends_though_that_survey_fails(operator: Operator, is_last: bo
     assert "opted out" in shown and name not in shown.split()
 
 
+def test_so_does_that_of_a_site_that_was_listed_by_hand(operator: Operator) -> None:
+    name = operator.names[0]
+    give_consent(operator, name)
+    operator.ctl("decoy", "add", name, "--profile", "posts.profile", "--address",
+                 *operator.listed()[name]["addresses"])
+    operator.resolve(name)
+    operator.ctl("decoy", "survey", name, *QUICK, ok=False)
+    assert name not in operator.listed() and marks(operator)
+
+
 def test_an_editors_older_copy_brings_no_consent_back(operator: Operator) -> None:
     name, fleet = operator.names[0], operator.folder / "fleet.toml"
     give_consent(operator, name)
