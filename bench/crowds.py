@@ -16,6 +16,7 @@ from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
+from bench import other_product
 from bench.relay_cores import shell
 from lab import fleet, links, network, wiring
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Host, Link, Plan, client_host
@@ -129,11 +130,11 @@ def wire_up(lab: Lab, conditions: Conditions, users: Iterable[int]) -> None:
 
 
 def start_network(lab: Lab, threads: int, conditions: Conditions) -> None:
-    """On one machine. The backplane is a switch with no delay, unless it has a rate to keep."""
+    """On one machine. The backplane is a plain switch, unless it has a rate or a delay to keep."""
     network.create(lab)
     plug_in(lab)
     counts, tables = {INTERNET: threads}, [wiring.internet(lab.plan, conditions)]
-    if conditions.backplane_mbit_s:
+    if conditions.backplane_mbit_s or lab.plan.options.backplane_ms:
         counts[BACKPLANE] = threads
         tables.append(wiring.backplane(lab.plan, conditions))
     else:
@@ -163,6 +164,9 @@ class Load:
     # Seconds until its first connection was secured, and until its document had come.
     marks: list[float] = field(default_factory=list)
     tries: int = 1
+    # If asked for: its seconds by what it waited for. See bench/crowd/waits.hpp.
+    waits: dict[str, float] = field(default_factory=dict)
+    least: float = 0  # in the simulator: the time that its user's link allows
 
     @property
     def end(self) -> float:
@@ -183,9 +187,10 @@ class Crowd:
     """Times are the calendar's."""
 
     def __init__(self, lab: Lab, processes: int = PROCESSES, reloads: bool = False,
-                 patience: float = PATIENCE_SECONDS) -> None:
+                 patience: float = PATIENCE_SECONDS, notes_waits: bool = False) -> None:
         """`processes` is that of the table. With `reloads`, users try a failed page again."""
         self._flags = ["--patience", str(patience)] + ["--reload"] * reloads
+        self._flags += ["--waits"] * notes_waits
         self._lab, self._host = lab, lab.plan.abroad
         self._on_wire = [f"crowd{index}" for index in range(processes)]
         self._on_linux = [f"crowd-linux{index}"
@@ -205,7 +210,8 @@ class Crowd:
             wire = ["--wire", control, workers[port % len(workers)], port]
         # The links and the station must not wait for a user's core.
         lab.spawn(self._host, job, [
-            "nice", BIN / "bench-crowd", "--orders", lab.dir / job, "--seed", lab.plan.seed,
+            "nice", other_product.program("bench-crowd"), "--orders", lab.dir / job,
+            "--seed", lab.plan.seed,
             "--bundle", fleet.bundle_file(lab), "--origin", *lab.plan.origin.addresses,
             *wire, *self._flags,
             "--profiles", *fleet.fleet_file(lab).parent.glob("*.profile")])

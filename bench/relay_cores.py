@@ -9,7 +9,7 @@ import socket
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable, Iterable, Sequence
+from typing import Callable, Container, Iterable, Sequence
 
 from bench.affinity import confined_to
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
@@ -155,10 +155,16 @@ def tap_ports(tap: Host) -> list[tuple[str, str, str]]:
             (TAP_EAST, INTERNET, east_port(tap.name))]
 
 
-def set_tap_apart(lab: Lab, tap: Host, cores: Cores) -> None:
-    """Likewise, but by one queue, and only while frames keep coming, as there may be many taps."""
+def set_tap_apart(lab: Lab, tap: Host, cores: Cores, lossless: Container[str] = ()) -> None:
+    """Likewise, but by one queue, and only while frames keep coming, as there may be many taps.
+
+    XDP sends past any queue into a ring of 256 frames, so a tap that catches up outruns a far end
+    that is polled. That of a `lossless` interface is emptied after each of the tap's own polls, of
+    64 frames at most. Its work then counts as the tap's.
+    """
     for interface, fabric, port in tap_ports(tap):
         set_queues(lab, tap, interface, fabric, port, 1, 1)
         poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
-        poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
+        if interface not in lossless:
+            poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
         deepen(lab, fabric, port)

@@ -9,20 +9,20 @@ from collections import Counter, defaultdict
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from itertools import accumulate, chain, pairwise, repeat
-from typing import Callable, ContextManager, Iterable, Iterator
+from typing import Callable, Container, ContextManager, Iterable, Iterator
 
 from bench import crowds, tap_queues
 from bench.affinity import confined_to
 from bench.busy_time import busy_seconds
-from bench.crowds import Crowd
+from bench.crowds import Crowd, Load
 from bench.relay_cores import (Cores, cpu_seconds, pin, set_relay_apart, set_tap_apart,
                                stolen_seconds)
 from bench.relay_profile import Profile
 from bench.tap_queues import TapCores
 from bench.users import quantile
-from lab import fleet, lifecycle, links, profiles, station
+from lab import fleet, lifecycle, links, losses, profiles, station
 from lab.errors import LabError
-from lab.plan import Host, Options
+from lab.plan import Options
 from lab.routes import Conditions
 from lab.runtime import Lab, in_parallel, lab_name
 from lab.wiring import BACKPLANE, INTERNET
@@ -43,7 +43,6 @@ _DIRECT_PER_CORE = 6
 _PUNCTUAL = 'refract_relay_lateness_seconds_bucket{le="0.0005"}'
 _BURSTS = 'refract_relay_lateness_seconds_bucket{le="+Inf"}'
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
-_SEND_DROPS = 12
 _RIG = ("the crowd", "the links", "the origin")
 _LATE = 'link_lateness_seconds_bucket{le="'
 
@@ -75,6 +74,9 @@ class Step:
     stolen_cores: float
     frames_missed: dict[str, int]
     links_late_p99_ms: float
+    pages: list[Load]  # the counted ones
+    direct: dict[int, Load]  # the same with no station
+    handoffs: dict[str, int]  # those that were "won", and the reasons why the others stayed plain
 
     @property
     def median_ratio(self) -> float:
@@ -116,17 +118,17 @@ class PagesRig:
     """Each step has new users, and user N loads page N. So steps share their direct loads."""
 
     def __init__(self, lab: Lab, cores: Cores, tap_cores: list[int],
-                 decoy_cores: list[int]) -> None:
+                 decoy_cores: list[int], notes_waits: bool = False) -> None:
         self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
         self._decoy_cores = decoy_cores
-        self._crowd = Crowd(lab)
+        self._crowd = Crowd(lab, notes_waits=notes_waits)
         self._wired = 0
         self.is_profiled = False
         # Each keeps one silent connection open beside the pages.
         self.idle_users = 0
         # If the tap has several, a socket that polls each of its link's queues.
         self.link_queues: list[socket.socket] = []
-        self._direct: dict[int, float] = {}
+        self._direct: dict[int, Load] = {}
 
     def _totals(self) -> Counter[str]:
         lab, plan = self.lab, self.lab.plan
@@ -146,17 +148,6 @@ class PagesRig:
                    "decoys": busy_seconds(self._decoy_cores),
                    "others": busy_seconds(self._cores.others), "stolen": stolen_seconds()}
         return Counter(totals)
-
-    def _missed(self) -> Counter[str]:
-        """By the link simulator, the backplane's switch, and the far ends of the taps' wires."""
-        def dropped(host: Host | str) -> int:
-            rows = self.lab.output(host, ["cat", "/proc/net/dev"]).splitlines()[2:]
-            return sum(int(row.split()[_SEND_DROPS]) for row in rows)
-
-        counters = links.counters(self.lab, INTERNET)
-        return Counter({INTERNET: counters["missed"] + counters["refused"],
-                        BACKPLANE: dropped(BACKPLANE),
-                        "far ends": sum(map(dropped, self.lab.plan.taps))})
 
     def _wire_up(self, users: int) -> None:
         if users > self._wired:
@@ -232,7 +223,7 @@ class PagesRig:
         self._load_directly(counted if patience else 0)
         self._start_idlers(list(range(active, active + self.idle_users)))
         self._join(users, rate)
-        wire, missed = self._crowd.wire_bytes(), self._missed()
+        wire, missed = self._crowd.wire_bytes(), losses.frames(self.lab)
         start = time.time() + 0.3
         self._crowd.order("page", self._arrivals(users, start))
         for verb in ("join", "page"):
@@ -252,9 +243,9 @@ class PagesRig:
             time.sleep(0.5)
         if patience:
             self._wait_for_rest(rate)
-        self._direct |= {load.page: load.seconds for load in self._crowd.loads("direct")}
+        self._direct |= {load.page: load for load in self._crowd.loads("direct")}
         step = self._judge(rate + newcomers, range(counted), count, done, before["time"],
-                           self._crowd.wire_bytes() - wire, self._missed() - missed)
+                           self._crowd.wire_bytes() - wire, losses.frames(self.lab) - missed)
         self._crowd.restart()
         if profile:
             print(profile.summary(max(1, step.carried * done["time"])), file=sys.stderr)
@@ -265,10 +256,14 @@ class PagesRig:
         seconds, loads = done["time"], self._crowd.loads("page")
         ended = [load for load in loads if not load.error and since < load.end <= since + seconds]
         by_page = {load.page: load for load in loads}
-        waits = [by_page[page].wait if page in by_page else math.inf for page in counted]
+        pages = [by_page.get(page)
+                 or Load("page", page, since, time.time() - since, 0, "unfinished")
+                 for page in counted]
+        waits = [page.wait for page in pages]
         errors = [by_page[page].error if page in by_page else "unfinished" for page in range(users)]
         # Leaving out a direct load that is still going can only make the limits stricter.
-        direct = [self._direct[page] for page in counted if page in self._direct]
+        alone = {page: self._direct[page] for page in counted if page in self._direct}
+        direct = [load.seconds for load in alone.values()]
         outcomes = {name: count for name, count in done.items() if "_handoffs_total" in name}
         won = sum(count for name, count in outcomes.items() if '"won"' in name)
         loaded = sum(load.bytes for load in loads)
@@ -276,9 +271,9 @@ class PagesRig:
         if cut := self.idle_users + len(self._crowd.loads("chat")) - sum(
                 not line.error for line in self._crowd.loads("first line")):
             failures["an idle user's connection"] = cut
+        reasons = {name.split('"')[3] or name.split('"')[1]: int(count)
+                   for name, count in outcomes.items() if count}
         if failures or won < 0.98 * sum(outcomes.values()):
-            reasons = {name.split('"')[3] or "won": int(count)
-                       for name, count in outcomes.items() if count}
             print(f"failures: {dict(failures)}; handoffs: {reasons}", file=sys.stderr)
         return Step(
             rate, len(ended) / seconds, loaded / max(1, len(loads)) / 1e6,
@@ -291,7 +286,8 @@ class PagesRig:
             done["shard"] / seconds, done["taps"] / seconds,
             done["decoys"] / seconds, done["others"] / seconds,
             {part: 1e3 * done[part] / max(1, len(ended)) for part in _RIG},
-            done["stolen"] / seconds, dict(missed), _p99_ms(done, _LATE))
+            done["stolen"] / seconds, dict(missed), _p99_ms(done, _LATE), pages, alone,
+            reasons)
 
 
 @dataclass(frozen=True)
@@ -318,10 +314,12 @@ class Layout:
 
 
 @contextmanager
-def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]:
+def running(wanted: Options, layout: Layout | None = None, lossless: Container[str] = (),
+            notes_waits: bool = False) -> Iterator[PagesRig]:
     """With offloads off, and on split routes unless there is only one tap.
 
-    Each shard has a core of its own, and the taps and the decoys have some.
+    Each shard has a core of its own, and the taps and the decoys have some. For `lossless`, see
+    `set_tap_apart`.
     """
     taps, shards = wanted.taps, wanted.shards
     # Traffic analysis is not judged here, so a small sample of visits will do.
@@ -349,7 +347,7 @@ def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]
             if layout.queues:
                 link_queues = tap_queues.set_up(lab, tap, layout.queues, layout.wires, cores.others)
             else:
-                set_tap_apart(lab, tap, Cores(layout.taps, layout.wires))
+                set_tap_apart(lab, tap, Cores(layout.taps, layout.wires), lossless)
         fleet.create(lab, learned)
         with confined_to(layout.taps):
             in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)
@@ -357,6 +355,6 @@ def running(wanted: Options, layout: Layout | None = None) -> Iterator[PagesRig]
         for relay, its_cores in relays.items():
             pin(lab.pid(relay, station.JOB) or 0, its_cores)
         rig = PagesRig(lab, cores, layout.queues.all if layout.queues else layout.taps,
-                       layout.decoys)
+                       layout.decoys, notes_waits)
         rig.link_queues = link_queues
         yield rig

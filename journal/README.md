@@ -26,6 +26,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [What a relay core costs](decisions/relay-cost.md)
 - [How near a shard is to its floor, and what surveyed sites cost it](decisions/shard-floor.md)
 - [A busy shard's time in the kernel](decisions/shard-io.md)
+- [How the lab and the simulators stall a machine](decisions/stalls-bed.md)
 
 ### Cover
 

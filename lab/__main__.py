@@ -66,6 +66,8 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     up.add_argument("--queue-ms", type=float, metavar="MS",
                     help="what other people's queues add to a round trip to a decoy, on average")
     up.add_argument("--sawtooth", action="store_true", help="they grow slowly, and drain fast")
+    up.add_argument("--backplane-ms", type=_positive, metavar="MS",
+                    help="the backplane's round trip; by default 0.2 to 1")
     up.add_argument("--routes", choices=ROUTE_MODES, help=f"default {usual.routes}")
     up.add_argument("--routed", action="store_true", help="two real routers choose the routes")
     up.add_argument("--warden", choices=WARDEN_MODES,

@@ -7,7 +7,7 @@ import signal
 import time
 from typing import Callable
 
-from lab import fleet, links, network, station, throttle
+from lab import fleet, links, network, stalls, station, throttle
 from lab.errors import LabError
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Host
@@ -112,6 +112,7 @@ def slow(lab: Lab, host: Host) -> None:
 
 
 def heal(lab: Lab, host: Host) -> None:
+    stalls.stop(lab, host)
     with links.changing(lab) as conditions:
         conditions.slow = [name for name in conditions.slow if name != host.name]
         conditions.cut = [name for name in conditions.cut if name != host.name]
@@ -277,7 +278,7 @@ def reroute(lab: Lab) -> None:
 FAULTS: dict[str, Callable[[Lab, Host], None]] = {
     "kill": kill, "pause": pause, "resume": resume, "restart": restart, "wipe": wipe, "cut": cut,
     "heal": heal, "unplug": unplug, "plug": plug, "slow": slow, "hang": hang,
-    "power-off": power_off, "boot": boot,
+    "power-off": power_off, "boot": boot, "stall": stalls.start,
 }
 
 

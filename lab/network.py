@@ -60,19 +60,19 @@ def link_cables(plan: Plan, tap: Host) -> tuple[Cable, Cable]:
     return Cable(TAP_WEST, wiring.west_port(tap.name)), Cable(TAP_EAST, wiring.east_port(tap.name))
 
 
-def _cables(plan: Plan, host: Host) -> list[Cable]:
-    cables = [Cable(UPLINK, host.name)] if host.addresses else []
+def cables(plan: Plan, host: Host) -> list[Cable]:
+    found = [Cable(UPLINK, host.name)] if host.addresses else []
     if host == plan.censor:
-        cables += [Cable(client.name, wiring.censor_port(client)) for client in plan.clients]
+        found += [Cable(client.name, wiring.censor_port(client)) for client in plan.clients]
     if host in plan.taps:
-        cables += link_cables(plan, host)
+        found += link_cables(plan, host)
     if host in plan.routers:
         port = wiring.west_port if host == WEST else wiring.east_port
-        cables.append(Cable(UPLINK, port(wiring.ROUTERS)))
+        found.append(Cable(UPLINK, port(wiring.ROUTERS)))
     if host.backplane:
         mac = backplane_mac(host)
-        cables.append(Cable(BACKPLANE_INTERFACE, host.name, BACKPLANE, mac, BACKPLANE_MTU))
-    return cables
+        found.append(Cable(BACKPLANE_INTERFACE, host.name, BACKPLANE, mac, BACKPLANE_MTU))
+    return found
 
 
 def _plug(lab: Lab, fabric: str) -> None:
@@ -80,7 +80,7 @@ def _plug(lab: Lab, fabric: str) -> None:
     commands: list[str] = []
     offloads = []
     for host in lab.plan.hosts.values():
-        for cable in _cables(lab.plan, host):
+        for cable in cables(lab.plan, host):
             if cable.fabric != fabric:
                 continue
             # Where both ends have one index, Linux reports a lost carrier up to a second late.
@@ -146,16 +146,16 @@ def _write_names(lab: Lab, host: Host) -> None:
 
 
 def _configure(lab: Lab, host: Host) -> None:
-    cables = _cables(lab.plan, host)
+    own = cables(lab.plan, host)
     commands = ["link set lo up"]
-    for cable in cables:
+    for cable in own:
         arp = "off" if cable.fabric == INTERNET else "on"
         commands.append(f"link set {cable.interface} addrgenmode none")
         commands.append(f"link set {cable.interface} arp {arp} up")
     # Frames must reach the simulator as they would a wire: whole, and with their checksums.
-    offloads = [f"ethtool -K {cable.interface} tx off tx-udp-segmentation off" for cable in cables]
+    offloads = [f"ethtool -K {cable.interface} tx off tx-udp-segmentation off" for cable in own]
     if host in lab.plan.taps:
-        offloads += [f"ethtool -L {cable.interface} rx {_TAP_QUEUES}" for cable in cables]
+        offloads += [f"ethtool -L {cable.interface} rx {_TAP_QUEUES}" for cable in own]
     forwards = int(host in (lab.plan.censor, *lab.plan.routers))
     system = lab.plan.system(host)
     sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards}

@@ -94,6 +94,10 @@ class Options:
     # See journal/decisions/queued-paths.md.
     queue_ms: float = 0
     sawtooth: bool = False  # their other shape
+    # In place of the drawn ones: the backplane's round trip, and the first decoy's distance from
+    # the taps. Off, since the standard links are drawn. See journal/decisions/stalls-bed.md.
+    backplane_ms: float = 0
+    nearest_ms: float = 0
     # The links of each tapped route, onto which each end hashes a connection, and how many of them
     # have no tap. The standard lab has no bundles. Set them likewise.
     bundle: int = 1
@@ -303,9 +307,10 @@ class Plan:
                        for client in clients})
 
     def tap_to_decoy(self, decoy: Host) -> Link:
-        return Link(self.random("distance", decoy.name).uniform(2, 20), 0.3,
+        drawn = self.random("distance", decoy.name).uniform(2, 20)
+        return Link(decoy == self.decoys[0] and self.options.nearest_ms or drawn, 0.3,
                     queue_ms=self.options.queue_ms / 2, sawtooth=self.options.sawtooth)
 
     def backplane(self, a: Host, b: Host) -> Link:
         halves = (self.random("backplane", host.name).uniform(0.05, 0.25) for host in (a, b))
-        return Link(sum(halves), 0.05)
+        return Link(self.options.backplane_ms / 2 or sum(halves), 0.05)

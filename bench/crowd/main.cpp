@@ -17,6 +17,7 @@
 
 #include "crowd/chat.hpp"
 #include "crowd/user.hpp"
+#include "crowd/waits.hpp"
 #include "crowd/wire.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
@@ -27,6 +28,7 @@ namespace {
 
 constexpr Duration kReadOrdersEvery = 50ms;
 constexpr Duration kReloadAfter = 1s;
+constexpr Duration kNoteWaitsEvery = 10ms;
 // Users on a wire have their links to hide a longer tick in.
 constexpr Duration kTick = 1ms, kTickOnWire = 4ms;
 
@@ -37,6 +39,7 @@ struct Settings {
   std::vector<std::string> origin;
   std::tuple<std::string, std::string, int> wire;
   bool reloads = false;
+  bool notes_waits = false;
   uint64_t seed = 1;
   double patience = 120;
   double seconds = 3600;
@@ -58,6 +61,9 @@ class Crowd {
       memory_.add_profile(as_bytes(io::read_file(path)));
     }
     read_orders();
+    if (settings.notes_waits) {
+      note_waits();
+    }
   }
 
  private:
@@ -66,12 +72,25 @@ class Crowd {
     uint64_t page;
     double start;
     unsigned tries = 1;
+    // Null for a direct load.
+    const Proxy* proxy = nullptr;
   };
   struct Visit {
     std::optional<Load> load;
     std::optional<sim::Alarm> alarm;
     std::vector<double> marks;
+    const Proxy* proxy = nullptr;
+    Waits waits;
   };
+
+  void note_waits() {
+    for (Visit& visit : visits_) {
+      if (visit.proxy != nullptr) {
+        visit.waits.add(wait_of(*visit.proxy), kNoteWaitsEvery);
+      }
+    }
+    kernel_.timeline().after(kNoteWaitsEvery, [this] { note_waits(); });
+  }
 
   void read_orders() {
     for (std::string part; std::getline(orders_, part);) {
@@ -107,10 +126,11 @@ class Crowd {
                             [=, this](const char* kind, Instant start, std::string_view error) {
                               print({kind, number, kernel_.calendar(start)}, 0, error);
                             });
+      } else if (verb == "direct") {
+        load(direct_dial(user), {verb, number, at});
       } else {
-        load(verb == "direct" ? direct_dial(user)
-                              : std::bind_front(&Proxy::dial, users_.at(user).back().get()),
-             {verb, number, at});
+        Proxy* proxy = users_.at(user).back().get();
+        load(std::bind_front(&Proxy::dial, proxy), {verb, number, at, 1, proxy});
       }
     });
   }
@@ -127,25 +147,29 @@ class Crowd {
   }
 
   void print(const Order& order, uint64_t bytes, std::string_view error,
-             const std::vector<double>& marks = {}) {
-    const nlohmann::json line{{"kind", order.kind},   {"page", order.page},
-                              {"start", order.start}, {"seconds", seconds_since(order)},
-                              {"bytes", bytes},       {"error", error},
-                              {"marks", marks},       {"tries", order.tries}};
+             const std::vector<double>& marks = {}, const Waits& waits = {}) {
+    nlohmann::json line{{"kind", order.kind},   {"page", order.page},
+                        {"start", order.start}, {"seconds", seconds_since(order)},
+                        {"bytes", bytes},       {"error", error},
+                        {"marks", marks},       {"tries", order.tries}};
+    if (settings_.notes_waits) {
+      line["waits"] = waits.to_json();
+    }
     std::cout << line << '\n' << std::flush;
   }
 
   void load(const Dial& dial, const Order& order) {
     sim::Timeline& timeline = kernel_.timeline();
     const auto visit = visits_.emplace(visits_.end());
+    visit->proxy = order.proxy;
     const auto report = [=, this, &timeline](std::string_view error) {
       if (settings_.reloads && order.kind == "page" && !error.empty() &&
           seconds_since(order) + kReloadAfter / 1.0s < settings_.patience) {
         timeline.after(kReloadAfter, [=, this] {
-          load(dial, {order.kind, order.page, order.start, order.tries + 1});
+          load(dial, {order.kind, order.page, order.start, order.tries + 1, order.proxy});
         });
       } else {
-        print(order, visit->load->bytes(), error, visit->marks);
+        print(order, visit->load->bytes(), error, visit->marks, visit->waits);
       }
       visit->alarm->set(kNever);
       timeline.after({}, [=, this] { visits_.erase(visit); });
@@ -212,6 +236,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", settings.seed, "Generates the sites");
   app.add_option("--patience", settings.patience, "Seconds after which a load has failed");
   app.add_flag("--reload", settings.reloads, "Users try a failed page again, within that patience");
+  app.add_flag("--waits", settings.notes_waits, "Say what each page has waited for");
   app.add_option("--seconds", settings.seconds, "After which it ends");
   return refract::io::run_program(app, argc, argv, [&] { refract::crowd::run(settings); });
 }

@@ -18,7 +18,8 @@ Crowd::Crowd(const sim::Station& station, const crowd::Memory& memory, Network& 
       seed_(seed),
       number_(network.nodes.size() + network.crowds.size()),
       decoys_(station, timeline_, ~(seed << 32 | number_), [this](const tcp::Segment& segment) {
-        send(Wire::kDecoysSide, {now() + kDecoyDelay, to_packet(segment)});
+        send(Wire::kDecoysSide,
+             {now() + network_.delay_to(segment.source.address), to_packet(segment)});
       }) {
   network.crowds.push_back(this);
   sweep();
@@ -38,20 +39,29 @@ void Crowd::join(unsigned user, Instant time) {
 void Crowd::load(const Order& order) {
   timeline_.at(order.start, [this, order] {
     Loading& loading = loading_[order.page];
-    loading.order = order;
-    loading.load.emplace(crowd::numbered_page(seed_, order.page),
-                         std::bind_front(&tape::User::dial, &users_.at(order.user)),
-                         crowd::Load::Names::kLookedUpByProxy,
-                         std::bind_front(&Crowd::end, this, order.page));
+    web::Plan page = crowd::numbered_page(seed_, order.page);
+    loading.result = {.order = order, .least = least_time(users_.at(order.user), page)};
+    loading.load.emplace(
+        std::move(page), std::bind_front(&tape::User::dial, &users_.at(order.user)),
+        crowd::Load::Names::kLookedUpByProxy, std::bind_front(&Crowd::end, this, order.page));
+    loading.load->passed_mark = [this, &loading] { loading.result.marks.push_back(now()); };
     timeline_.after(kPatience, [this, page = order.page] { end(page, "timed out"); });
   });
+}
+
+void Crowd::note_waits(Duration step) {
+  for (auto& [page, loading] : loading_) {
+    loading.result.waits.add(wait_of(users_.at(loading.result.order.user), network_, now()), step);
+  }
 }
 
 void Crowd::end(uint64_t page, std::string_view error) {
   const auto found = loading_.find(page);
   if (found != loading_.end() && !std::exchange(found->second.has_ended, true)) {
-    results_.push_back(
-        {found->second.order, now(), found->second.load->bytes(), std::string(error)});
+    Result& result = results_.emplace_back(found->second.result);
+    result.end = now();
+    result.bytes = found->second.load->bytes();
+    result.error = error;
   }
 }
 

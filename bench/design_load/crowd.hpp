@@ -2,7 +2,7 @@
 
 #include "design_load/decoys.hpp"
 #include "design_load/network.hpp"
-#include "tape/user.hpp"
+#include "design_load/waits.hpp"
 
 namespace refract::design_load {
 
@@ -21,21 +21,28 @@ class Crowd : public Part {
     Instant end;
     size_t bytes = 0;
     std::string error;
+    // When its first connection was secured, and when its document had come.
+    std::vector<Instant> marks;
+    Duration least{};
+    crowd::Waits waits;
   };
 
   Crowd(const sim::Station& station, const crowd::Memory& memory, Network& network, uint64_t seed);
 
   void join(unsigned user, Instant time);
   void load(const Order& order);
+  // Between rounds. Adds this much to what each page now waits for.
+  void note_waits(Duration step);
 
   std::vector<Result> take_results() { return std::exchange(results_, {}); }
   [[nodiscard]] unsigned leaks() const { return decoys_.leaks(); }
+  [[nodiscard]] uint64_t flows() const { return decoys_.flows(); }
   // IP bytes between users and taps, both ways.
   [[nodiscard]] uint64_t wire_bytes() const { return wire_bytes_; }
 
  private:
   struct Loading {
-    Order order;
+    Result result;
     bool has_ended = false;
     std::optional<crowd::Load> load;
   };

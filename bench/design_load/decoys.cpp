@@ -42,6 +42,7 @@ void Decoys::handle(const tcp::Segment& segment) {
   const FlowKey key{segment.source, segment.destination};
   auto visit = visits_.find(key);
   if (visit == visits_.end() && segment.flags == tcp::kSyn) {
+    ++flows_;
     visit = visits_.emplace(key, std::make_unique<Visit>(*this, segment)).first;
   }
   if (visit != visits_.end() && !visit->second->socket.gone()) {

@@ -21,6 +21,8 @@ class Decoys {
 
   // Flows in which a user was sent a decoy's bytes from beyond the place where a relay's begin.
   [[nodiscard]] unsigned leaks() const { return leaks_; }
+  // All that users have opened.
+  [[nodiscard]] uint64_t flows() const { return flows_; }
 
  private:
   struct Visit;
@@ -31,6 +33,7 @@ class Decoys {
   sim::Socket::Output output_;
   std::map<FlowKey, std::unique_ptr<Visit>> visits_;
   unsigned leaks_ = 0;
+  uint64_t flows_ = 0;
 };
 
 }  // namespace refract::design_load

@@ -15,11 +15,14 @@ int64_t flows_decided(const relay::Stats& stats) {
 
 }  // namespace
 
-Machine::Machine(const sim::Station& station, Network& network, uint64_t seed)
+Machine::Machine(const sim::Station& station, Network& network, uint64_t seed,
+                 const linksim::Stalls& stalls)
     : station_(station),
       network_(network),
       place_(network.nodes.size()),
-      random_(~(seed << 32 | place_)) {
+      random_(~(seed << 32 | place_)),
+      stalls_(stalls) {
+  stalls_.seed = seed << 32 | place_;
   network.nodes.push_back(this);
   network.has_power.push_back(false);
 }
@@ -30,6 +33,9 @@ void Machine::set_power(bool on) {
 }
 
 void Machine::flush() {
+  if (resumes() > now()) {
+    return departure_.set(resumes());
+  }
   outlet_.flush(now());
   departure_.set(outlet_.next_timer());
 }
@@ -41,7 +47,7 @@ void Machine::Outlet::send(std::span<const backplane::Datagram> datagrams) {
   }
   for (const backplane::Datagram& each : datagrams) {
     network.nodes.at(sim::number_of(each.to.address) - 1)
-        ->post({machine_.now() + kBackplaneDelay, machine_.place_, Wire::kBackplane,
+        ->post({machine_.now() + network.backplane_delay, machine_.place_, Wire::kBackplane,
                 to_bytes(each.bytes)});
   }
 }
@@ -55,12 +61,29 @@ void TapMachine::boot() {
 
 void TapMachine::halt() {
   core_.reset();
+  held_.clear();
   alarm_.set(kNever);
 }
 
 void TapMachine::expect(Letter letter) {
   const Instant time = letter.time;
-  timeline_.at(time, [this, letter = std::move(letter)] { handle(letter); });
+  timeline_.at(time, [this, letter = std::move(letter)] {
+    if (core_ && (resumes() > now() || !held_.empty())) {
+      held_[letter.wire].push_back(letter);
+      alarm_.set(resumes());
+    } else {
+      handle(letter);
+    }
+  });
+}
+
+// Each port's queue is served in its order, and the ports in any order.
+void TapMachine::catch_up() {
+  for (auto held = std::exchange(held_, {}); !held.empty();) {
+    const auto port = std::next(held.begin(), static_cast<int>(random_.u64() % held.size()));
+    std::ranges::for_each(port->second, std::bind_front(&TapMachine::handle, this));
+    held.erase(port);
+  }
 }
 
 void TapMachine::handle(const Letter& letter) {
@@ -81,7 +104,7 @@ void TapMachine::handle(const Letter& letter) {
 
 void TapMachine::settle() {
   flush();
-  alarm_.set(core_->next_timer());
+  alarm_.set(held_.empty() ? stalls_.resumes(std::max(core_->next_timer(), now())) : resumes());
 }
 
 MutableBytes TapMachine::datagram(const Endpoint& to, size_t size) {
@@ -96,12 +119,13 @@ void TapMachine::frame(Side toward, ByteView frame) {
         .post({now(), place_, Wire::kUsersSide, to_bytes(packet)});
   } else {
     network_.crowd_of(segment.source.address)
-        .post({now() + kDecoyDelay, place_, Wire::kDecoysSide, to_bytes(packet)});
+        .post({now() + network_.delay_to(segment.destination.address), place_, Wire::kDecoysSide,
+               to_bytes(packet)});
   }
 }
 
 void TapMachine::probe(uint16_t relay, const Endpoint& /*control_port*/) {
-  timeline_.after(2 * kBackplaneDelay, [this, relay] {
+  timeline_.at(stalls_.resumes(now() + 2 * network_.backplane_delay), [this, relay] {
     if (core_ && network_.has_power[relay - 1]) {
       core_->handle_probe_answer(relay, true, now());
       settle();
@@ -145,10 +169,19 @@ void RelayMachine::tell(const tape::Input& input, ByteView datagram) {
 }
 
 void RelayMachine::take_turn() {
+  if (resumes() > now()) {
+    // A real shard counts the time by which it wakes late as busy.
+    const Duration owed = std::exchange(work_.owed, resumes() - now());
+    work_.settle(1, now());
+    work_.owed = owed;
+    works_until_ = resumes();
+    return alarm_.set(works_until_);
+  }
   const int64_t before = flows_decided(driver_->stats());
   driver_->turn(now(), std::exchange(inputs_, {}));
   flush();
   work_.owed += sim::Work::kPerFlow * (flows_decided(driver_->stats()) - before);
+  worked_ += work_.owed;
   works_until_ = now() + std::max(work_.settle(1, now()), kShortestTurn);
   driver_->set_busy(work_.busy());
   alarm_.set(std::max(works_until_, driver_->next_timer()));

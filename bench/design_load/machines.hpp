@@ -10,9 +10,12 @@
 namespace refract::design_load {
 
 // A node of the station. It starts without power, and is empty whenever it gets some.
+// During a stall it does nothing at all, and what comes to it waits.
 class Machine : public Part {
  public:
-  Machine(const sim::Station& station, Network& network, uint64_t seed);
+  // It draws stalls of its own, of that kind.
+  Machine(const sim::Station& station, Network& network, uint64_t seed,
+          const linksim::Stalls& stalls);
 
   // Between rounds.
   void set_power(bool on);
@@ -31,12 +34,14 @@ class Machine : public Part {
   virtual void boot() = 0;
   virtual void halt() = 0;
   void flush();
+  [[nodiscard]] Instant resumes() const { return stalls_.resumes(now()); }
 
   const sim::Station& station_;
   Network& network_;
   // In Network::nodes.
   size_t place_;
   crypto::Random random_;
+  linksim::Stalls stalls_;
   Outlet outlet_{*this};
 
  private:
@@ -55,6 +60,7 @@ class TapMachine : public Machine, private tap::SoftTap::Sink {
   void halt() override;
   void expect(Letter letter) override;
   void handle(const Letter& letter);
+  void catch_up();
   void settle();
 
   MutableBytes datagram(const Endpoint& to, size_t size) override;
@@ -63,7 +69,10 @@ class TapMachine : public Machine, private tap::SoftTap::Sink {
 
   std::optional<tap::SoftTap> core_;
   Bytes frame_;
+  // What has come during a stall, for each wire.
+  std::map<Wire, std::vector<Letter>> held_;
   sim::Alarm alarm_{timeline_, [this] {
+                      catch_up();
                       core_->handle_timer(now());
                       settle();
                     }};
@@ -76,6 +85,8 @@ class RelayMachine : public Machine, private tape::Driver::Outside {
 
   // With the counts of its earlier lives.
   [[nodiscard]] relay::Stats stats() const;
+  // All the time that its work has taken.
+  [[nodiscard]] Duration worked() const { return worked_; }
   [[nodiscard]] double busy() const { return driver_ ? work_.busy() : 0; }
 
  private:
@@ -99,6 +110,7 @@ class RelayMachine : public Machine, private tape::Driver::Outside {
   Bytes inputs_;
   sim::Work work_;
   Instant works_until_;
+  Duration worked_{};
   relay::Stats earlier_;
   sim::Alarm alarm_{timeline_, [this] { take_turn(); }};
   std::optional<tape::Driver> driver_;

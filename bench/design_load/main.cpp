@@ -19,6 +19,11 @@ void run(const Plan& plan) {
   if (plan.outage.first > plan.outage.second || plan.surge.first > plan.surge.second) {
     throw Error("an outage or a surge cannot end before it begins");
   }
+  for (const auto& [ms, share] : {plan.tap_stalls, plan.relay_stalls}) {
+    if (share != 0 && (ms == 0 || share < 0.001 || share > 0.9)) {
+      throw Error("stalls last 1 ms or more, and take a share of the time from 0.001 to 0.9");
+    }
+  }
   World world(plan);
   while (world.has_loads_left()) {
     std::cout << world.run_a_second() << '\n' << std::flush;
@@ -46,6 +51,13 @@ int main(int argc, char** argv) {
   app.add_option("--surge", plan.surge, "From, until");
   app.add_option("--newcomers", plan.newcomers, "A second, in the surge")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--backplane-ms", plan.backplane_ms, "Its round trip")
+      ->check(CLI::Range(plan.backplane_ms, 1000.0));
+  app.add_option("--decoy-ms", plan.decoy_ms, "From the taps, one way, for each decoy in turn")
+      ->check(CLI::Range(plan.decoy_ms[0], 1000.0));
+  app.add_option("--tap-stalls", plan.tap_stalls, "Milliseconds each, and share of the time");
+  app.add_option("--relay-stalls", plan.relay_stalls, "Likewise");
+  app.add_flag("--waits", plan.notes_waits, "Say what each page has waited for");
   app.add_option("--threads", plan.threads)->check(CLI::Range(1, 1024));
   return refract::io::run_program(app, argc, argv, [&] { refract::design_load::run(plan); });
 }

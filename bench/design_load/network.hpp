@@ -1,10 +1,12 @@
 #pragma once
 
 #include "design_load/part.hpp"
+#include "linksim/stalls.hpp"
 #include "sim/world/station.hpp"
 
 namespace refract::design_load {
 
+// The least of each, one way. They are the lengths of the station's rounds and of the crowds'.
 inline constexpr Duration kBackplaneDelay = 250us;
 inline constexpr Duration kDecoyDelay = 10ms;
 
@@ -29,6 +31,13 @@ struct Network {
     return *crowds[sim::number_of(user) % crowds.size()];
   }
 
+  [[nodiscard]] Duration delay_to(const IpAddress& decoy) const {
+    return decoy_delays[sim::number_of(decoy) % decoy_delays.size()];
+  }
+
+  Duration backplane_delay = kBackplaneDelay;
+  // The decoys take them in turn.
+  std::vector<Duration> decoy_delays;
   // Taps and then relays, in the order of their ids.
   std::vector<Part*> nodes;
   std::vector<bool> has_power;

@@ -32,6 +32,12 @@ sim::Station make_station(const Plan& plan) {
   return station;
 }
 
+linksim::Stalls stalls_of(std::pair<unsigned, double> wanted) {
+  return {.length = wanted.first * 1ms, .share = wanted.second, .from = kFirstPage};
+}
+
+Duration from_ms(double ms) { return std::chrono::round<Duration>(ms * 1ms); }
+
 }  // namespace
 
 World::World(const Plan& plan)
@@ -39,13 +45,17 @@ World::World(const Plan& plan)
       station_(make_station(plan)),
       memory_(tape::memory_of(station_)),
       threads_(plan.threads) {
+  network_.backplane_delay = from_ms(plan.backplane_ms / 2);
+  std::ranges::transform(plan.decoy_ms, std::back_inserter(network_.decoy_delays), from_ms);
   network_.routes.resize(plan.groups);
   for (unsigned i = 0; i < plan.taps; ++i) {
-    network_.routes[i % plan.groups].push_back(&taps_.emplace_back(station_, network_, plan.seed));
+    network_.routes[i % plan.groups].push_back(
+        &taps_.emplace_back(station_, network_, plan.seed, stalls_of(plan.tap_stalls)));
     taps_.back().set_power(true);
   }
   while (relays_.size() < plan.relays) {
-    relays_.emplace_back(station_, network_, plan.seed).set_power(true);
+    relays_.emplace_back(station_, network_, plan.seed, stalls_of(plan.relay_stalls))
+        .set_power(true);
   }
   while (crowds_.size() < kCrowds) {
     crowds_.emplace_back(station_, memory_, network_, plan.seed);
@@ -100,6 +110,9 @@ void World::run_until(Instant end) {
     while (now_ < ahead) {
       threads_.run(network_.nodes, now_ += kBackplaneDelay);
     }
+    if (plan_.notes_waits) {
+      std::ranges::for_each(crowds_, [](Crowd& crowd) { crowd.note_waits(kDecoyDelay); });
+    }
   }
 }
 
@@ -122,13 +135,20 @@ nlohmann::json World::run_a_second() {
 nlohmann::json World::take_loads() {
   nlohmann::json loads = nlohmann::json::array();
   for (Crowd& crowd : crowds_) {
-    for (const auto& [order, end, bytes, error] : crowd.take_results()) {
+    for (const auto& [order, end, bytes, error, marks, least, waits] : crowd.take_results()) {
       loads.push_back({{"kind", order.user < plan_.users ? "page" : "newcomer"},
                        {"page", order.page},
                        {"start", (order.start - kFirstPage) / 1.0s},
                        {"seconds", (end - order.start) / 1.0s},
                        {"bytes", bytes},
-                       {"error", error}});
+                       {"error", error},
+                       {"least", least / 1.0s}});
+      for (const Instant mark : marks) {
+        loads.back()["marks"].push_back((mark - order.start) / 1.0s);
+      }
+      if (plan_.notes_waits) {
+        loads.back()["waits"] = waits.to_json();
+      }
     }
   }
   ended_ += loads.size();
@@ -137,9 +157,11 @@ nlohmann::json World::take_loads() {
 
 nlohmann::json World::totals() const {
   relay::Stats sum;
+  Duration worked{};
   nlohmann::json line;
   for (const RelayMachine& relay : relays_) {
     sum += relay.stats();
+    worked += relay.worked();
     line["busy"].push_back(relay.busy());
   }
   for (size_t i = 0; i < sum.outcomes.size(); ++i) {
@@ -147,9 +169,11 @@ nlohmann::json World::totals() const {
     line["outcomes"][std::string(reason.empty() ? outcome : reason)] = sum.outcomes[i];
   }
   uint64_t wire_bytes = 0;
+  uint64_t opened = 0;
   unsigned leaks = 0;
   for (const Crowd& crowd : crowds_) {
     wire_bytes += crowd.wire_bytes();
+    opened += crowd.flows();
     leaks += crowd.leaks();
   }
   line.update({{"flows", sum.flows},
@@ -158,6 +182,8 @@ nlohmann::json World::totals() const {
                {"in_line", sum.in_line},
                {"deposed", sum.endings.back()},
                {"wire_bytes", wire_bytes},
+               {"opened", opened},
+               {"worked", worked / 1.0s},
                {"leaks", leaks}});
   return line;
 }

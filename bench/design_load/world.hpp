@@ -23,6 +23,15 @@ struct Plan {
   // Between these, so many new users a second come to the last route group, for one page each.
   std::pair<unsigned, unsigned> surge;
   double newcomers = 0;
+  // The backplane's round trip, and the decoys' distances from the taps, one way.
+  double backplane_ms = 2 * kBackplaneDelay / 1.0ms;
+  std::vector<double> decoy_ms{kDecoyDelay / 1.0ms};
+  // From the first page on, each machine stalls for so many ms at a time, and this share of it.
+  std::pair<unsigned, double> tap_stalls;
+  std::pair<unsigned, double> relay_stalls;
+  // Says what each page has waited for. Off, since that runs on one thread and would slow a full
+  // fleet's run. `bench stalls` turns it on. See journal/decisions/stalls-bed.md.
+  bool notes_waits = false;
   unsigned threads = 1;
   std::vector<std::string> profiles;
 };

@@ -198,6 +198,11 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
+    if part == "cells":
+        nodes = PARTS[part].options.taps + PARTS[part].options.relays
+        return [Figure(f"{part}: hosts that stalled", counts["hosts_stalled"],
+                       at_least=nodes * len(runs)),
+                Figure(f"{part}: frames that the lab lost", counts["frames_lost"], at_most=0)]
     if part in ("outages", "egress"):
         return [Figure(f"{part}: streams that outlived one", counts["streams_outlived"],
                        at_least=1)]

@@ -8,7 +8,8 @@ from functools import partial
 from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
-from lab import bystanders, hook, links, session, states, station, surveyed, throttle, traffic
+from lab import (bystanders, hook, links, losses, session, stalls, states, station, surveyed,
+                 throttle, traffic)
 from lab.network import DOMESTIC_NAME
 from lab.plan import Options, Plan
 from lab.promises import record, schedule, trial
@@ -97,6 +98,16 @@ def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
     with links.changing(lab) as conditions:
         conditions.backplane_loss = share
     return _under([], lab, seconds)
+
+
+def _stalling(lab: Lab, seconds: float) -> Verdict:
+    """Every node's machine stalls. The judges are told of no fault, so nothing is excused."""
+    before = losses.frames(lab)
+    with stalls.stalling(lab, lab.plan.nodes):
+        verdict = _under([], lab, seconds)
+    verdict.counts["frames_lost"] = (losses.frames(lab) - before).total()
+    verdict.counts["hosts_stalled"] = sum(bool(stalls.made(lab, node)) for node in lab.plan.nodes)
+    return verdict
 
 
 def _routed(lab: Lab, seconds: float) -> Verdict:
@@ -229,6 +240,7 @@ PARTS = {
         taps=4, relays=3, routes="split", lasting=True,
         decoys=("desktop", "chat", "dashboard", "radio", "drop", "postgres"))),
     "untidy": Part(_routed, 160, replace(_ROUTED, warden="drains", untidy=True)),
+    "cells": Part(_stalling, 100, replace(_LAB, backplane_ms=8)),
 }
 _SAMPLED = ("errors_after_power_loss", "errors_after_restart", "errors_after_kill",
             "stalls", "pages_before_dip", "pages_after_dip",

@@ -15,7 +15,7 @@ from bench.users import quantile
 from lab.plan import Plan
 from lab.promises.record import rows
 
-_PHASES: dict[str, Callable[[Load], float]] = {
+PHASES: dict[str, Callable[[Load], float]] = {
     "First connection": lambda load: load.marks[0],
     "Document": lambda load: load.marks[1] - load.marks[0],
     "All that it names": lambda load: load.seconds - load.marks[1],
@@ -90,7 +90,7 @@ def report(inventory: Inventory, results: Path, since: float, until: float) -> N
              if not load.error and load.page in direct]
     print_table(["Seconds: median; 90%; 99%; last", "Directly", "Through the station"],
                 [[name, _spread([phase(direct[load.page]) for load in whole], 2),
-                  _spread([phase(load) for load in whole], 2)] for name, phase in _PHASES.items()])
+                  _spread([phase(load) for load in whole], 2)] for name, phase in PHASES.items()])
 
     kinds = defaultdict(list)
     for machine in machines:

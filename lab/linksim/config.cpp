@@ -66,4 +66,16 @@ Config parse_config(const nlohmann::json& json,
   return config;
 }
 
+Stalls parse_stalls(const nlohmann::json& json) {
+  const auto instant = [&](const char* key) {
+    return Instant(Duration(json.at(key).get<int64_t>()));
+  };
+  const Stalls stalls{milliseconds(json, "ms"), json.at("share"), json.at("seed"),
+                      instant("from_ns"), instant("until_ns")};
+  if (stalls.share != 0 && (stalls.length < 1ms || stalls.share < 0.001 || stalls.share > 0.9)) {
+    throw Error("stalls last 1 ms or more, and take a share of the time from 0.001 to 0.9");
+  }
+  return stalls;
+}
+
 }  // namespace refract::linksim

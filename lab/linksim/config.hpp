@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "linksim/link.hpp"
+#include "linksim/stalls.hpp"
 #include "wire/bytes.hpp"
 
 namespace refract::linksim {
@@ -36,5 +37,7 @@ struct Config {
 // Reads the format of docs/reference/lab.md. `port_index` turns a port's name into its number.
 Config parse_config(const nlohmann::json& json,
                     const std::function<int(const std::string&)>& port_index);
+// Its times are those of the steady clock.
+Stalls parse_stalls(const nlohmann::json& json);
 
 }  // namespace refract::linksim

@@ -12,7 +12,7 @@ constexpr uint16_t kIpv4 = 0x0800;
 constexpr uint16_t kIpv6 = 0x86dd;
 
 bool later(const Delivery& a, const Delivery& b) {
-  return std::tie(a.due, a.order) > std::tie(b.due, b.order);
+  return std::tie(a.due, a.came, a.order) > std::tie(b.due, b.came, b.order);
 }
 
 // Source and destination. A frame that is not IP has neither, and takes its port's default route.
@@ -113,10 +113,16 @@ void Fabric::handle_frame(int port, ByteView frame, Instant sent) {
     }
     due = *arrival;
   }
+  const Instant came = due;
+  if (const auto stalls = stalls_.find(route->to); stalls != stalls_.end()) {
+    due = stalls->second.resumes(due);
+    counters_.stalled += due > came ? 1 : 0;
+  }
   count_if_programs(route->to, frame);
   latest_ = std::max(latest_, sent);
   const Instant leaves = route->to < 0 || route->to >= kFirstProgramPort ? latest_ : due;
-  in_flight_.push_back({leaves, counters_.frames, route->to, to_bytes(frame), due - leaves});
+  in_flight_.push_back(
+      {leaves, std::min(came, leaves), counters_.frames, route->to, to_bytes(frame), due - leaves});
   std::ranges::push_heap(in_flight_, later);
 }
 

@@ -13,7 +13,9 @@ namespace refract::linksim {
 
 struct Delivery {
   Instant due;
-  uint64_t order = 0;  // breaks ties, so that frames of one link stay in order
+  // These break ties: when it would be due but for a stall, and its number.
+  Instant came;
+  uint64_t order = 0;
   int port = 0;
   Bytes frame;
   Duration rest{};  // of its way, which it spends on another machine or in a program
@@ -25,6 +27,7 @@ struct FabricCounters {
   uint64_t unrouted = 0;
   uint64_t lost = 0;        // as the links' loss rates ask
   uint64_t overflowed = 0;  // at the links' rate limits
+  uint64_t stalled = 0;     // held until the end of a stall
   uint64_t shed = 0;        // because the simulator itself was full
   // Those that programs sent, and those that reached them.
   uint64_t program_frames = 0;
@@ -40,6 +43,8 @@ class Fabric {
 
   // Frames in flight and the queues of links that keep their names outlast a new configuration.
   void configure(const Config& config);
+  // Frames for that port wait out its stalls, and stay in order. This outlasts configurations.
+  void stall(int port, const Stalls& stalls) { stalls_[port] = stalls; }
 
   void handle_frame(int port, ByteView frame, Instant sent);
   std::optional<Delivery> poll_delivery(Instant now);
@@ -61,6 +66,7 @@ class Fabric {
   unsigned share_;
   std::map<std::string, Link> links_;
   absl::flat_hash_map<std::tuple<int, Ip, Ip>, std::vector<Route>> routes_;
+  absl::flat_hash_map<int, Stalls> stalls_;
   std::vector<Delivery> in_flight_;  // a heap, earliest first
   Duration least_delay_{};
   // Of the times at which frames were sent, which several cores stamp.

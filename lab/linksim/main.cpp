@@ -1,5 +1,5 @@
 // Carries frames between the veth ports of the namespace that it runs in. Each connection to the
-// control socket sends a configuration, or nothing, and gets the counters back.
+// control socket sends a configuration, some ports' stalls or nothing, and gets the counters back.
 
 #include <sched.h>
 #include <sys/socket.h>
@@ -17,7 +17,7 @@ namespace {
 
 void configure(std::list<Worker>& workers, Carrier* carrier, const std::string& text) {
   std::map<std::string, int> ports;
-  const Config config = parse_config(nlohmann::json::parse(text), [&](const std::string& name) {
+  const auto port_index = [&](const std::string& name) {
     int& index = ports[name];
     if (index == 0) {
       const bool remote = carrier != nullptr && name.find('@') != std::string::npos;
@@ -27,7 +27,17 @@ void configure(std::list<Worker>& workers, Carrier* carrier, const std::string& 
       throw Error("there is no port '{}'", name);
     }
     return index;
-  });
+  };
+  const auto request = nlohmann::json::parse(text);
+  if (request.contains("stalls")) {
+    for (const auto& [port, schedule] : request["stalls"].items()) {
+      for (Worker& worker : workers) {
+        worker.stall(port_index(port), parse_stalls(schedule));
+      }
+    }
+    return;
+  }
+  const Config config = parse_config(request, port_index);
   for (Worker& worker : workers) {
     worker.configure(config);
   }
@@ -45,6 +55,7 @@ nlohmann::json report(std::list<Worker>& workers, const Carrier* carrier) {
     sums["unrouted"] += counters.fabric.unrouted;
     sums["lost"] += counters.fabric.lost;
     sums["overflowed"] += counters.fabric.overflowed;
+    sums["stalled"] += counters.fabric.stalled;
     sums["missed"] += counters.missed + counters.fabric.shed;
     sums["overdue"] += counters.overdue;
     sums["refused"] += counters.refused;

@@ -35,6 +35,11 @@ void Worker::configure(const Config& config) {
   fabric_.configure(config);
 }
 
+void Worker::stall(int port, const Stalls& stalls) {
+  const auto turn = take_turn();
+  fabric_.stall(port, stalls);
+}
+
 WorkerCounters Worker::counters() {
   const auto turn = take_turn();
   counters_.fabric = fabric_.counters();

@@ -31,8 +31,9 @@ class Worker {
   // which send to CONTROL.workerINDEX.
   Worker(const Share& share, Carrier* carrier, Duration tick, const std::string& control);
 
-  // Both may be called from any thread.
+  // These may be called from any thread.
   void configure(const Config& config);
+  void stall(int port, const Stalls& stalls);
   WorkerCounters counters();
 
  private:

@@ -75,6 +75,16 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--queue-ms", scenario.queue_ms,
                  "What other people's traffic adds to a round trip to a decoy, on average")
       ->check(CLI::Range(0, 100));
+  app.add_option("--backplane-ms", scenario.backplane_ms, "Its round trip; 0 draws one under 1 ms")
+      ->check(CLI::Range(0, 1000));
+  for (const auto& [name, stalls] : {std::pair{"--tap-stalls", &scenario.tap_stalls},
+                                     {"--relay-stalls", &scenario.relay_stalls}}) {
+    app.add_option_function<std::pair<unsigned, double>>(
+           name, [stalls](const auto& wanted) { *stalls = {wanted.first * 1ms, wanted.second}; },
+           "Each stands still for so many ms at a time, and this share of the time")
+        ->check(CLI::Range(1, 10'000).application_index(0))
+        ->check(CLI::Range(0.001, 0.9).application_index(1));
+  }
   app.add_option("--trace", scenario.trace,
                  "Print faults, and the packets of the flow with this number");
   CLI::Option* sweep =

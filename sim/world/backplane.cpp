@@ -82,11 +82,16 @@ void trace(World& world, ByteView datagram) {
 
 }  // namespace
 
-Node::Node(World& world)
-    : distance(world.dice.between(50us, 250us)),
+Node::Node(World& world, const linksim::Stalls& stalls, unsigned number)
+    : distance(world.scenario.backplane_ms > 0 ? 250us * world.scenario.backplane_ms
+                                               : world.dice.between(50us, 250us)),
       loss(world.dice.chance(0.5) ? world.dice.unit() * world.scenario.loss : 0),
       room(world.dice.chance(0.5) ? backplane::kMaxDatagram : backplane::kMaxJoined),
-      world_(world) {
+      world_(world),
+      stalls_(stalls) {
+  stalls_.seed = world.scenario.seed << 32 | number;
+  stalls_.from = Timeline::kStart + kFleetStart;
+  stalls_.until = Timeline::kStart + world.scenario.busy;
   reset_clock();
   if (world.scenario.drift > 0) {
     constexpr std::array kShares{-1.0, -0.3, 0.3, 1.0};
@@ -106,17 +111,17 @@ Instant Node::to_local(Instant global) const {
   return global + clock_ahead_ + duration_cast<Duration>((global - Timeline::kStart) * drift_);
 }
 
-// No sooner than now, and no timer is early by its own clock.
+// No sooner than now, and no timer is early by its own clock. None runs during a stall.
 Instant Node::to_global(Instant local) const {
   if (local == kNever || local <= local_now()) {
-    return local == kNever ? kNever : world_.now();
+    return local == kNever ? kNever : resumes();
   }
   Instant global = std::max(world_.now(), stopped_at_ + stopped_for_) +
                    duration_cast<Duration>((local - local_now()) / (1 + drift_));
   while (to_local(global) < local) {
     global += 1ns;
   }
-  return global;
+  return stalls_.resumes(global);
 }
 
 void Node::Outlet::send(std::span<const backplane::Datagram> datagrams) {
@@ -131,6 +136,9 @@ void Node::cut_until(Instant until, Ways ways) {
 }
 
 void Node::flush() {
+  if (resumes() > world_.now()) {
+    return departure_.set(resumes());
+  }
   outlet_.flush(world_.now());
   departure_.set(outlet_.next_timer());
 }
@@ -219,7 +227,7 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
     // A script's cut also takes what is under way, so that it can fall between any two steps.
     if (world_.playback->lets_arrive(datagram) && !(world_.scenario.script && meets_cut())) {
       trace(world_, datagram);
-      receiver.handle_datagram(datagram);
+      receiver.when_running([&receiver, datagram] { receiver.handle_datagram(datagram); });
     }
   };
   const bool arrives =

@@ -10,11 +10,17 @@ namespace refract::sim {
 // A tap, a relay or a warden, as the backplane sees it. Each has a clock of its own (rule 12).
 class Node {
  public:
-  explicit Node(World& world);
+  explicit Node(World& world, const linksim::Stalls& stalls = {}, unsigned number = 0);
 
   virtual ~Node() = default;
   virtual void handle_datagram(ByteView datagram) = 0;
   [[nodiscard]] Instant local_now() const { return to_local(world_.now()); }
+  // Now, or the end of the stall in which the whole machine stands still.
+  [[nodiscard]] Instant resumes() const { return stalls_.resumes(world_.now()); }
+  template <typename Action>
+  void when_running(const Action& action) {
+    resumes() > world_.now() ? world_.timeline.at(resumes(), action) : action();
+  }
 
   // Until then, what it sends is lost, and what is sent to it.
   Instant mute_until;
@@ -56,6 +62,7 @@ class Node {
  private:
   [[nodiscard]] Instant to_local(Instant global) const;
 
+  linksim::Stalls stalls_;
   Alarm departure_{world_.timeline, [this] { flush(); }};
   Duration clock_ahead_{};
   double drift_ = 0;

@@ -225,12 +225,13 @@ void Network::advance(const FlowKey& key, Side toward, size_t hop, Bytes packet)
   const auto& taps = toward == Side::kDecoy ? route_of(key).up : route_of(key).down;
   if (hop < taps.size()) {
     const Side from = toward == Side::kDecoy ? Side::kClient : Side::kDecoy;
-    world_.timeline.after(hop == 0 ? 0us : 100us,
-                          [this, tap = taps[hop], from, packet = std::move(packet)] {
-                            if (world_.playback->lets_arrive(tap, from, packet)) {
-                              world_.taps[tap]->handle_packet(from, packet);
-                            }
-                          });
+    world_.timeline.after(
+        hop == 0 ? 0us : 100us, [this, tap = taps[hop], from, packet = std::move(packet)] {
+          if (world_.playback->lets_arrive(tap, from, packet)) {
+            TapNode& node = *world_.taps[tap];
+            node.when_running([&node, from, packet] { node.handle_packet(from, packet); });
+          }
+        });
     return;
   }
   const unsigned user = number_of(key.client.address);

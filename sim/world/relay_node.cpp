@@ -16,7 +16,7 @@ constexpr Duration kHarmlessPause = 3s;
 }  // namespace
 
 RelayNode::RelayNode(World& world, unsigned number)
-    : Node(world),
+    : Node(world, world.scenario.relay_stalls, world.scenario.taps + number),
       number_(number),
       random_(world.dice.fork()),
       alarm_(world.timeline, [this] { wake(); }) {
@@ -72,6 +72,10 @@ void RelayNode::call(std::function<void(Instant)> action) {
   if (!core_) {
     return;
   }
+  if (resumes() > world_.now()) {
+    waiting_.push_back(std::move(action));
+    return alarm_.set(std::max({resumes(), paused_until_, works_until_}));
+  }
   if (world_.now() < std::max(paused_until_, works_until_) || !waiting_.empty()) {
     waiting_.push_back(std::move(action));
     return;
@@ -110,6 +114,9 @@ void RelayNode::work_off() {
 
 // After a pause, timers may run before the waiting datagrams are read, or after.
 void RelayNode::wake() {
+  if (resumes() > world_.now()) {
+    return alarm_.set(resumes());
+  }
   if (core_ && world_.scenario.capacity.relay_slowness > 0) {
     return work_off();
   }

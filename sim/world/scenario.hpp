@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "lab/linksim/stalls.hpp"
 #include "wire/time.hpp"
 
 namespace refract::sim {
@@ -234,6 +235,12 @@ struct Scenario {
   double loss = 0.02;
   // What other people's traffic adds on average to a round trip between a tap and a decoy.
   unsigned queue_ms = 0;
+  // The backplane's round trip. With zero each node draws its distance, of under 0.25 ms.
+  unsigned backplane_ms = 0;
+  // While users are busy, each machine draws stalls of this length and share. They are no fault, so
+  // they excuse nothing.
+  linksim::Stalls tap_stalls;
+  linksim::Stalls relay_stalls;
   Plant plant = Plant::kNone;
   std::optional<Script> script;
   // Prints the faults, and every packet and message on the ports of the flow with this number.

@@ -34,7 +34,9 @@ Connection* user_of_grant(Judge& judge, const backplane::Message& message) {
 }  // namespace
 
 TapNode::TapNode(World& world, unsigned number)
-    : Node(world), number_(number), alarm_(world.timeline, [this] {
+    : Node(world, world.scenario.tap_stalls, number),
+      number_(number),
+      alarm_(world.timeline, [this] {
         core_->handle_timer(local_now());
         note_grants_taken_back();
         link_watch_->update(unplugged_until_ <= world_.now(), local_now());

@@ -24,6 +24,56 @@ Bytes frame(uint8_t from, uint8_t to) {
   return writer.u24(0xc61200).u8(from).u24(0xc61200).u8(to).take();
 }
 
+TEST(Stalls, TakeTheirShareInTheirLengthAndFollowTheSeed) {
+  const Stalls stalls{40ms, 0.3, 7, kStart, kStart + 100s};
+  Stalls other = stalls;
+  ++other.seed;
+  Duration stalled{};
+  Duration together{};
+  for (Instant time = kStart - 1s; time < stalls.until + 1s; time += 1ms) {
+    const Instant resumes = stalls.resumes(time);
+    ASSERT_TRUE(resumes >= time && resumes <= time + 40ms);
+    ASSERT_TRUE(resumes == time || (time >= stalls.from && resumes <= stalls.until));
+    stalled += resumes > time ? 1ms : 0ms;
+    together += resumes > time && other.resumes(time) > time ? 1ms : 0ms;
+  }
+  EXPECT_NEAR(stalled / 1.0s, 30, 0.2);
+  EXPECT_NEAR(together / 1.0s, 9, 4);
+  const auto first = stalls.next(kStart);
+  EXPECT_EQ(first.end - first.start, 40ms);
+  EXPECT_EQ(stalls.resumes(kNever), kNever);
+  EXPECT_EQ(Stalls().next(kStart).start, kNever);
+}
+
+TEST(Stalls, ThatMakeNoSenseAreRefused) {
+  const auto parse = [](double ms, double share) {
+    return parse_stalls(
+        {{"ms", ms}, {"share", share}, {"seed", 1}, {"from_ns", 0}, {"until_ns", 9}});
+  };
+  EXPECT_EQ(parse(40, 0.3).length, 40ms);
+  EXPECT_THROW(parse(0, 0.3), Error);
+  EXPECT_THROW(parse(40, 1), Error);
+  EXPECT_THROW(parse(40, -0.3), Error);
+}
+
+TEST(Fabric, HoldsAStalledPortsFramesInTheOrderOfTheirArrival) {
+  const Stalls stalls{40ms, 0.3, 7, kStart};
+  const auto [start, end] = stalls.next(kStart);
+  Fabric fabric;
+  fabric.stall(2, stalls);
+  fabric.configure(config(R"({"seed": 1, "links": {"far": {"delay_ms": 9}, "near": {"delay_ms": 1}},
+      "routes": [{"from": "1", "to": "2", "links": ["far"]}, {"from": "3", "to": "2", "links": ["near"]},
+                 {"from": "2", "to": "1", "links": ["near"]}]})"));
+  fabric.handle_frame(1, frame(1, 2), start);
+  fabric.handle_frame(3, frame(3, 2), start + 1ms);
+  fabric.handle_frame(2, frame(2, 1), start + 2ms);
+  EXPECT_EQ(fabric.poll_delivery(start + 3ms).value().port, 1);
+  EXPECT_FALSE(fabric.poll_delivery(end - 1ns));
+  EXPECT_EQ(fabric.poll_delivery(end).value().frame, frame(3, 2));
+  EXPECT_EQ(fabric.poll_delivery(end).value().frame, frame(1, 2));
+  EXPECT_EQ(fabric.counters().stalled, 2);
+}
+
 TEST(Link, JitterFillsItsRangeAndKeepsOrder) {
   Link link(1);
   link.set({.delay = 10ms, .jitter = 1ms});

@@ -30,6 +30,34 @@ TEST(Fleet, KeepsItsPromisesWhileTapsFailAndRoutesMove) {
   EXPECT_GT(report.counts["handoffs"], 20);
 }
 
+// Its decoys are 2 to 20 ms from the taps, and no watch is late.
+Scenario calm() {
+  Scenario scenario = brief({});
+  scenario.loss = 0;
+  scenario.decoys = 2;
+  return scenario;
+}
+
+TEST(Fleet, KeepsItsPromisesOnMachinesThatStall) {
+  EXPECT_EQ(simulate(calm()).counts["relay: refused, watch_late"], 0);
+  for (const auto stalls : {&Scenario::tap_stalls, &Scenario::relay_stalls}) {
+    Scenario scenario = calm();
+    scenario.*stalls = {80ms, 0.5};
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_GT(report.counts["handoffs"], 0);
+    EXPECT_GT(report.counts["relay: refused, watch_late"], 0);
+  }
+}
+
+TEST(Fleet, WinsNoFlowOverABackplaneThatIsLongerThanTheWayToAnyDecoy) {
+  Scenario scenario = calm();
+  scenario.backplane_ms = 45;
+  Report report = simulate(scenario);
+  EXPECT_EQ(report.counts["handoffs"], 0);
+  EXPECT_GT(report.counts["relay: refused, watch_late"], 0);
+}
+
 TEST(Fleet, KeepsItsPromisesWhileTheFleetFileChangesOrOneWayIsLost) {
   for (const Fault fault : {kChangeFleet, kCutPair, kUnplugTap}) {
     Report report = simulate(brief({fault, kReroute}));

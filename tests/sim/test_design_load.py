@@ -3,8 +3,10 @@ import copy
 import pytest
 
 from bench import design_load
+from bench.stall_runs import simulated
 from lab.promises.record import Row
 from lab.runtime import ROOT
+from lab.stalls import Stalls
 
 RATE = 3
 FAULTS = (2, 1, 3, 1, 1, 0)
@@ -68,3 +70,13 @@ def test_a_calm_fleet_carries_the_pages_that_are_offered() -> None:
     for load in loads_of(seconds):
         load["seconds"] += load["start"] / 5
     assert missed(seconds, CALM) == {"calm: pages"}
+
+
+def test_stalls_leave_flows_plain_and_each_page_says_what_it_waited_for() -> None:
+    decoys = sorted(ROOT.glob("tests/operator/released/0.3.0/station/profiles/*.profile"))
+    calm, stalled = (simulated.summed_up("", 1, simulated.simulate(1, 1, decoys, stalls))
+                     for stalls in (None, Stalls()))
+    assert calm.plain_percent < 5 < stalled.plain_percent
+    for page in (*calm.pages, *stalled.pages):
+        assert sum(page.waits.values()) == pytest.approx(page.seconds, abs=0.011)
+        assert page.error or 0 < page.marks[0] < page.marks[1] <= page.seconds > page.least > 0

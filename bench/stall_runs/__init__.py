@@ -1,0 +1,1 @@
+"""The runs of `./run bench stalls`, and their judge."""
