@@ -230,7 +230,7 @@ def test_the_folder_of_a_user_whom_a_release_invited_opens_whole(desktop):
 
 def test_a_limit_is_read_as_each_language_writes_it(desktop, tmp_path):
     typed = {"en": {"1,500.5": 1500.5, "1,000": 1000, "12,5": 12.5, "1,2,3": "cap"},
-             "ru": {"12,5": 12.5, "1 000": 1000, "1\u00a0500,5": 1500.5, "0,125": 0.125,
+             "ru": {"1 000": 1000, "12,5": 12.5, "1\u00a0500,5": 1500.5, "0,125": 0.125,
                     "1,500": "cap_comma", "1 2": "cap"},
              "fa": {"۱٬۰۰۰": 1000, "۱۲/۵": 12.5, "۱٬۵۰۰٫۵": 1500.5},
              "zh": {"12。5": 12.5, "１，０００": 1000, "": 0}}
@@ -267,7 +267,8 @@ def test_a_damaged_invitation_is_replaced_and_the_count_ends_with_its_day(deskto
         assert post(url, "open")["status"]["publisher"] == ""
         assert "error" not in post(url, "connect", text=ours, publisher=OURS)
         assert post(url, "disconnect")["status"]["spent"] >= 18_900_000
-        clock.write_text(f"@{date.fromisoformat(day) + timedelta(1)} 12:00:00")
+        (tmp_path / "later").write_text(f"@{date.fromisoformat(day) + timedelta(1)} 12:00:00")
+        (tmp_path / "later").rename(clock)
         assert post(url, "status")["status"]["spent"] == 0
 
 

@@ -38,6 +38,7 @@ class Console {
     }
     started(client);
     signals_.async_wait([this, client](std::error_code, int) {
+      is_stopping = true;
       client->running.stop_after_uploads();
       await_insistence(io::now() + kSameStop);
     });

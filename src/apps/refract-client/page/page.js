@@ -174,7 +174,8 @@ function readCap(typed) {
 
 function saveCap() {
   const read = readCap($('cap').value);
-  read.error ? conclude(read) : act('choose', read);
+  // In its turn, or the answer to an earlier call would clear it.
+  read.error ? lastCall.then(() => conclude(read)) : act('choose', read);
 }
 
 for (const tag of languages) {
