@@ -35,7 +35,7 @@ def outcome(case: ElementTree.Element) -> tuple[str, str]:
 def summary(results: Path) -> list[str]:
     counts: Counter[str] = Counter()
     bugs = set()
-    skips = defaultdict(list)
+    skips: dict[tuple[str, str], Counter[str]] = defaultdict(Counter)
     for report in sorted(results.glob("*/*.xml")):
         # GoogleTest copies a message's bytes as they are.
         for case in ElementTree.fromstring(report.read_text(errors="replace")).iter("testcase"):
@@ -44,14 +44,16 @@ def summary(results: Path) -> list[str]:
             if kind == EXPECTED:
                 bugs.add(why)
             elif kind == SKIPPED:
-                skips[report.parent.name, why].append(f"{case.get('classname')}.{case.get('name')}")
+                without_parameters = re.split(r"[/[]", case.get("name", ""))[0]
+                skips[report.parent.name, why][f"{case.get('classname')}.{without_parameters}"] += 1
     numbers = sorted((bug.removeprefix("bug ") for bug in bugs), key=lambda bug: bug.zfill(9))
     lines = [f"Expected failures: {counts[EXPECTED]}",
              *textwrap.wrap(", ".join(numbers), 100, initial_indent="  of bugs ",
                             subsequent_indent="  "),
              f"Skipped: {counts[SKIPPED]}"]
     for (stage, why), names in skips.items():
-        lines += [f"  {stage}: {why}", *(f"    {name}" for name in names)]
+        lines.append(f"  {stage}: {why}")
+        lines += [f"    {name}" + f" ({n} cases)" * (n > 1) for name, n in names.items()]
     return [*lines, f"{counts[PASSED]} passed, {counts[FAILED]} failed"]
 
 
