@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/outcomes.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -101,6 +102,23 @@ TEST_F(AssessmentTest, ADecoyRestsLongerAfterEachRoundOfFailures) {
   EXPECT_GT(rest, 1min);
   works(kA);
   EXPECT_LT(of(kA).rests_until, now_);
+}
+
+TEST_F(AssessmentTest, NoDecoyRestsForTwoMinutes) {
+  constexpr DecoyId kSound = 9;
+  works(kA);
+  for (int round = 0; round < 15; ++round) {
+    works(kSound, 1h);
+    is_plain(kA);
+    is_blocked(kB);
+    is_plain(kC);
+    works(kSound);
+  }
+  for (const DecoyId decoy : {kA, kB}) {
+    EXPECT_GT(of(decoy).rests_until, now_ + 1min);
+    EXPECT_LT(of(decoy).rests_until, now_ + 2min);
+  }
+  KNOWN_BUG(6183, { EXPECT_LT(of(kC).rests_until, now_ + 2min); });
 }
 
 TEST_F(AssessmentTest, AFailureCountsIfAnotherDecoyWorksMeanwhile) {

@@ -5,7 +5,7 @@
 namespace refract::client {
 namespace {
 
-// Only the last has room upward, and the second lets the client listen with none.
+// Downloads need the first, the second is for listening, and the last has room upward.
 std::vector<Site> listed() {
   return {site({.host = "files.example", .download = 400'000, .calls = 1, .has_cookie = false}),
           site({.host = "feed.example", .download = 100, .calls = 1, .pushes = 300}),
@@ -29,7 +29,7 @@ class CutFlows : public testing::TestWithParam<uint64_t> {
   Transfers user_{world_};
 };
 
-TEST_P(CutFlows, ADownloadGoesOnThoughItsAcknowledgementsDiedWithThem) {
+TEST_P(CutFlows, ADownloadGoesOnThoughItsUplinkFadedFirst) {
   Transfers::Transfer& download = download_until(4'500'000);
   world_.fade_uplink(800ms);
   world_.run(800ms);
@@ -80,6 +80,29 @@ TEST_P(CutFlows, ADecoyIsTriedAgainAfterACensorHasStoppedFreezingIt) {
   world_.sites[0].freeze_after = UINT64_MAX;
   world_.run(2min);
   EXPECT_LT(user_.finish(user_.start({.down = 9'000'000})) / 1ms, 2 * usual / 1ms);
+}
+
+TEST(DecoysHorizon, LastsLongOnlyIfFlowsBreakInOneRoundAfterAnother) {
+  Decoy decoy(1, {"files.example", {*IpAddress::parse("192.0.2.1")}, 443, site({}).profile},
+              crypto::Random(1));
+  Instant now{1h};
+  const auto life_after_a_round = [&](int flows) {
+    const Instant started = now;
+    const Instant broke = now += 1s;
+    for (int flow = 0; flow < flows; ++flow) {
+      decoy.broke(287, started, broke);
+    }
+    while (decoy.horizon() == 287 && now < broke + 10min) {
+      decoy.expire_verdicts(now += 100ms);
+    }
+    return (now - broke) / 1s;
+  };
+  EXPECT_EQ(life_after_a_round(20), 2);
+  for (const int seconds : {4, 8, 16, 32, 64, 64}) {
+    EXPECT_EQ(life_after_a_round(1), seconds);
+  }
+  decoy.reached(300);
+  EXPECT_EQ(life_after_a_round(3), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CutFlows, testing::Range<uint64_t>(1, 5));

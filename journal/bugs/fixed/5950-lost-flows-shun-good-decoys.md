@@ -11,4 +11,5 @@ See [verdicts.md](../../decisions/verdicts.md).
 
 **Cost.** Behind a real freeze, a decoy that has no room left is tried about once a minute while the user wants room.
 
-**Tests.** `CutFlows.TheirDecoyIsNotShunned` stages the cause. `CutFlows.ADecoyIsTriedAgainAfterACensorHasStoppedFreezingIt` shows the expiry.
+**Tests.** `DecoysHorizon.*` stages the cause, and `CutFlows.ADecoyIsTriedAgainAfterACensorHasStoppedFreezingIt` shows the expiry in a whole client.
+`CutFlows.TheirDecoyIsNotShunned` fails on 3222be88 for three of its four seeds, but passes with only the expiry taken out.

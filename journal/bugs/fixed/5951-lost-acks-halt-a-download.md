@@ -15,4 +15,5 @@ The wire is unchanged. See [verdicts.md](../../decisions/verdicts.md).
 
 **Cost.** None that shows in the model of pages. Each flow's record in a ledger has 48 bytes more.
 
-**Tests.** `LostAcks.*`, and `CutFlows.ADownloadGoesOn*`, `ItDoesSoAfterALongOutageToo` and `HandshakesThatDiedWithThemGiveWay`.
+**Tests.** `LostAcks.*` for the first two causes, and `CutFlows.HandshakesThatDiedWithThemGiveWay` for the third.
+`CutFlows.ADownloadGoesOn*` plays the tester's fault. It fails on 3222be88, but passes with only the ledger's fix taken out, so there the other causes decide.

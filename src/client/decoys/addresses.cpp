@@ -43,10 +43,22 @@ Addresses::Addresses(const std::vector<Endpoint>& endpoints) {
 void Addresses::met_station(const Endpoint& endpoint) {
   if (!current_works() || endpoint == current()) {
     bring_forward([&](const Turn& turn) { return turn.endpoint == endpoint; });
-    std::ranges::for_each(turns_, [](Turn& turn) { turn.tried = false; });
+    forget_round();
     turns_.front().lives = kLives;
-    answered_in_round_ = false;
     has_own_news_ = true;
+    last_served_ = endpoint;
+  }
+}
+
+void Addresses::forget_round() {
+  std::ranges::for_each(turns_, [](Turn& turn) { turn.tried = false; });
+  answered_in_round_ = false;
+}
+
+void Addresses::forget_outage() {
+  if (last_served_ && !current_works()) {
+    ++turns_passed_;
+    met_station(*last_served_);
   }
 }
 

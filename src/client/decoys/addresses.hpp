@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,6 +38,10 @@ class Addresses {
   [[nodiscard]] bool current_works() const { return turns_.front().lives > 0; }
 
   void met_station(const Endpoint& endpoint);
+  // The failures so far in this round count no more.
+  void forget_round();
+  // Every address fails in an outage, so the one that last met a station gets its turn back.
+  void forget_outage();
   // Some other decoy's `address` has met a station. With nothing better to go by, so will ours of
   // that family.
   void follow(const IpAddress& address);
@@ -65,6 +70,7 @@ class Addresses {
 
   // The one in use comes first.
   std::vector<Turn> turns_;
+  std::optional<Endpoint> last_served_;
   unsigned turns_passed_ = 0;
   bool answered_in_round_ = false;
   bool has_own_news_ = false;

@@ -7,6 +7,9 @@ constexpr size_t kMostTickets = 4;
 // A horizon lasts 2 s after the first round of breaks, and 64 s after the sixth.
 constexpr Duration kHorizonStep = 1s;
 constexpr unsigned kMostRounds = 6;
+constexpr Duration kLongUnused = 1min;
+// A decoy that has only ever been further may be nearer by now.
+constexpr Duration kFarRoundTrip = 250ms;
 
 }  // namespace
 
@@ -68,6 +71,7 @@ std::optional<tls::Ticket> Decoy::take_ticket(Instant now) {
 
 void Decoy::measured(Duration round_trip) {
   round_trip = std::clamp<Duration>(round_trip, 1ms, 2s);
+  least_round_trip_ = std::min(least_round_trip_.value_or(kFarRoundTrip), round_trip);
   if (!round_trip_) {
     round_trip_ = round_trip;
     deck_->replan(path());
@@ -103,7 +107,14 @@ void Decoy::broke(uint64_t end, Instant started, Instant now) {
   change_horizon([&] { horizon_.broke(end); });
 }
 
-void Decoy::expire_horizon(Instant now) {
+void Decoy::expire_verdicts(Instant now) {
+  if (last_started < now - kLongUnused) {
+    addresses_.forget_round();
+    if (round_trip_ > 2 * likely_round_trip()) {
+      round_trip_.reset();
+      deck_->replan(path());
+    }
+  }
   if (last_round_ < now - kHorizonStep * (1 << break_rounds_)) {
     change_horizon([&] { horizon_.doubt(); });
   }

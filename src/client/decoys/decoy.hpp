@@ -52,7 +52,7 @@ class Decoy {
   // A hello was answered in this time. That shows up a first sample which held repeated SYNs: a
   // decoy that seemed so far would not be chosen, and so never be measured again.
   void answered_within(Duration time);
-  [[nodiscard]] Duration round_trip() const { return round_trip_.value_or(kGuessedRoundTrip); }
+  [[nodiscard]] Duration round_trip() const { return round_trip_.value_or(likely_round_trip()); }
 
   // The record that brings the server's bytes of a visit to `end` has come.
   void reached(uint64_t end);
@@ -61,7 +61,9 @@ class Decoy {
   // Only a visit shows that a horizon is wrong, and one that leaves no room draws no visit. So it
   // is lifted after a while, until the next break. Flows that were under way together may have died
   // of one cause, such as a NAT that forgot them, so only later ones make that while longer.
-  void expire_horizon(Instant now);
+  // After a minute without a flow it also forgets a round trip that had grown long, and which of
+  // its addresses had failed.
+  void expire_verdicts(Instant now);
   [[nodiscard]] uint64_t horizon() const { return horizon_.limit(); }
 
   // The most bytes a second that one flow to it brings. It is infinite unless it is throttled.
@@ -85,6 +87,7 @@ class Decoy {
   const tls::Persona* persona = nullptr;
   // The number of the last flow to it, among all the client's flows.
   uint64_t last_flow = 0;
+  Instant last_started = Instant::min();
   // When a relay's record last came by it.
   Instant last_heard = Instant::min();
   // When it last answered a tunnel's flow itself.
@@ -97,6 +100,9 @@ class Decoy {
   static constexpr Duration kGuessedRoundTrip = 90ms;
 
   [[nodiscard]] Card::Path path() const { return {round_trip(), horizon(), rate_}; }
+  [[nodiscard]] Duration likely_round_trip() const {
+    return least_round_trip_.value_or(kGuessedRoundTrip);
+  }
   void change_horizon(absl::FunctionRef<void()> change);
 
   DecoyId id_;
@@ -106,6 +112,7 @@ class Decoy {
   std::optional<Deck> deck_;
   std::deque<tls::Ticket> tickets_;
   std::optional<Duration> round_trip_;
+  std::optional<Duration> least_round_trip_;
   tunnel::Horizon horizon_;
   // Rounds of flows that broke together, since one got past a break, and when the last was noticed.
   unsigned break_rounds_ = 0;

@@ -228,7 +228,7 @@ void WorkingSet::review(Instant now) {
     for (const auto& member : group.members) {
       ask_for_starter(candidate_of(*member), now);
       member->expire_shares(now);
-      member->expire_horizon(now);
+      member->expire_verdicts(now);
     }
   }
   offered_.clear();
@@ -560,6 +560,9 @@ void WorkingSet::record(const OutcomeLog::Entry& entry) {
   reassess();
   if (assessment_.network_is_back || assessment_.station_is_back) {
     std::ranges::for_each(groups_, &Group::resume_trials);
+    for (const auto& decoy : offered_) {
+      decoy->addresses().forget_outage();
+    }
   }
 }
 
@@ -600,7 +603,7 @@ void WorkingSet::search_anew() {
   for (const Group& group : groups_) {
     for (const auto& member : group.members) {
       member->expire_shares(kNever);
-      member->expire_horizon(kNever);
+      member->expire_verdicts(kNever);
     }
   }
   log_ = {};

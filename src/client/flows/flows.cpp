@@ -68,7 +68,7 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
   const tunnel::Greeting& to = session ? session->greeting : wanted;
   const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(),
                                   {to.relay, static_cast<uint8_t>(to.shard)}, now);
-  last_started_ = now;
+  last_started_ = decoy->last_started = now;
   decoy->bans.note_start(now);
   if (session) {
     session->note_flow(now);

@@ -18,7 +18,9 @@ constexpr Duration kShortestOutage = 1500ms;
 // An idle client hears its relay at least this often.
 constexpr Duration kLongestQuiet = 10s;
 
-constexpr unsigned kMostRestDoublings = 12;
+// That is about a minute, or 8.5 for a decoy whose route has never been seen to cross a tap.
+constexpr unsigned kMostRestDoublings = 9;
+constexpr unsigned kMostRestDoublingsIfUntapped = 12;
 constexpr float kLatestRace = 0.2F;
 
 constexpr Duration kLeastPause = 3ms;
@@ -175,7 +177,9 @@ Duration rest_after(const FlowOutcome& flow, unsigned failures) {
     return 0s;
   }
   const unsigned doublings = flow.decoy_had_worked ? failures : 3 + 2 * failures;
-  return 125ms * (1 << std::min(doublings, kMostRestDoublings));
+  const bool is_untapped = !flow.decoy_had_worked && flow.verdict == Verdict::kNoStation;
+  return 125ms * (1 << std::min(doublings,
+                                is_untapped ? kMostRestDoublingsIfUntapped : kMostRestDoublings));
 }
 
 // A decoy with a poor win rate is not chosen, and so could never mend it. So it gets another chance
