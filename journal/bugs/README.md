@@ -154,10 +154,20 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 - [Bug 5104: the outage of a tap that no route crosses resets long flows (open)](open/5104-an-idle-taps-outage-resets-long-flows.md)
 - [Bug 5105: flows on a bundle's longer members are answered too soon (open)](open/5105-a-bundles-longer-member-is-answered-too-soon.md)
+- [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
 - [Bug 5405: a tap takes fewer shards than it has places (open)](open/5405-a-tap-takes-fewer-shards-than-promised.md)
+- [Bug 5600: a tag waits 5 ms on its way to the shard (open)](open/5600-a-tag-waits-for-the-kernels-tick.md)
 - [Bug 5601: a shard takes its host's stalls for load (open)](open/5601-a-shard-takes-stalls-for-load.md)
 - [Bug 5602: a gate that is 10 ms overdue is given up (open)](open/5602-a-stalled-gate-is-given-up.md)
+- [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
+- [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
+- [Bug 5802: with `roots` set, the survey's browser caches nothing (open)](open/5802-the-surveys-browser-caches-nothing.md)
+- [Bug 5803: the lab's readers share a browser (open)](open/5803-the-labs-readers-share-a-browser.md)
+- [Bug 5804: a survey on a busy machine more than doubles users' page times (open)](open/5804-a-survey-on-a-busy-machine-slows-pages.md)
+- [Bug 5900: the client says "Connected" while no page can load (open)](open/5900-connected-while-no-page-can-load.md)
+- [Bug 5903: an idle client stays "Connected" through any outage (open)](open/5903-an-idle-client-stays-connected.md)
+- [Bug 5909: packets leave after Disconnect in an outage (open)](open/5909-packets-leave-after-disconnect.md)
 - [Bug 6001: behind a backplane that it knows to be too narrow, a relay still takes flows (open)](open/6001-a-narrow-backplane-hangs-the-flows-it-takes.md)
 - [Bug 6002: one tap's lossy cable makes an idle relay ration other route groups (open)](open/6002-one-lossy-cable-rations-other-groups.md)
 - [Bug 6100: a firewall that drops at the relay's device ends a stream in 8 s (open)](open/6100-a-drop-at-the-device-ends-a-stream-in-seconds.md)

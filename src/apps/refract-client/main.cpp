@@ -75,7 +75,7 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option_function<double>(
          "--daily-cap", [&](double megabytes) { settings.daily_cap = megabytes * 1e6; },
-         "Refuse connections once the day's traffic, cover included, has come to this")
+         "Reset and refuse connections once the day's traffic, cover included, has come to this")
       ->check(CLI::Range(0.001, 1e9))
       ->type_name("MEGABYTES");
   app.add_option_function<double>(
