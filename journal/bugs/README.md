@@ -157,6 +157,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
 - [Bug 5405: a tap takes fewer shards than it has places (open)](open/5405-a-tap-takes-fewer-shards-than-promised.md)
+- [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
 - [Bug 5600: a tag waits 5 ms on its way to the shard (open)](open/5600-a-tag-waits-for-the-kernels-tick.md)
 - [Bug 5601: a shard takes its host's stalls for load (open)](open/5601-a-shard-takes-stalls-for-load.md)
 - [Bug 5602: a gate that is 10 ms overdue is given up (open)](open/5602-a-stalled-gate-is-given-up.md)
