@@ -1,9 +1,11 @@
-# Prometheus alert rules. They expect one scrape job, named refract, for all nodes.
+# Prometheus alert rules. They expect one scrape job, named refract, for all nodes, with a scrape
+# at least once a minute. A rate needs two samples, so none is taken over less than four minutes.
 groups:
   - name: refract
     rules:
       - alert: RefractHandoffsFall
-        expr: sum(rate(refract_relay_handoffs_total{outcome="won"}[1m])) < 0.1 * sum(rate(refract_relay_handoffs_total{outcome="won"}[1d])) unless on () refract_stopped == 1
+        # The fortnight's mean keeps it firing once the last day has had no handoff either.
+        expr: (sum(rate(refract_relay_handoffs_total{outcome="won"}[4m])) < 0.1 * sum(rate(refract_relay_handoffs_total{outcome="won"}[1d])) or sum(rate(refract_relay_handoffs_total{outcome="won"}[4m])) < 0.01 * sum(rate(refract_relay_handoffs_total{outcome="won"}[14d]))) unless on () refract_stopped == 1
         for: 5m
         annotations:
           summary: "Handoffs are under a tenth of the last day's mean. If taps find as few tags, a censor blocks the decoys or routes have moved. If not, `refractctl status --serve` says why flows stay plain."
@@ -11,7 +13,7 @@ groups:
         expr: sum(refract_relay_tunnels) < 0.5 * avg_over_time(sum(refract_relay_tunnels)[1h:1m]) and avg_over_time(sum(refract_relay_tunnels)[1h:1m]) > 20
         for: 5m
         annotations:
-          summary: "Only {{ $value }} users are online, under half of the last hour's mean."
+          summary: "Relays have only {{ $value }} tunnels, under half of the last hour's mean."
       - alert: RefractDecoyIsAbandoned
         expr: 0.1 * sum by (decoy) (rate(refract_relay_decoy_followed_total[1d])) > sum by (decoy) (rate(refract_relay_decoy_followed_total[10m])) and sum by (decoy) (rate(refract_relay_decoy_followed_total[1d])) > 0.1 unless on () refract_stopped == 1
         for: 10m
@@ -73,8 +75,8 @@ groups:
         annotations:
           summary: "Long datagrams are lost between {{ $labels.instance }} and {{ $labels.tap }}, so new users go to other relays. The backplane needs an MTU of 2000 both ways."
       - alert: RefractFleetFilesDiffer
-        expr: rate(refract_relay_handoffs_total{reason="fleet_differs"}[1m]) > 0
-        for: 2m
+        expr: rate(refract_relay_handoffs_total{reason="fleet_differs"}[4m]) > 0
+        for: 5m
         annotations:
           summary: "{{ $labels.instance }} and a tap list different taps or clients, so flows stay plain. Run `refractctl apply`."
       - alert: RefractFlowsMissTheTaps

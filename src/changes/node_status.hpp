@@ -65,6 +65,7 @@ struct NodeStatus {
   std::map<std::string, uint64_t> keys;
   // A relay's.
   uint64_t tunnels = 0;
+  uint64_t users = 0;
   uint64_t streams = 0;
   uint64_t taps_up = 0;
   double load = 0;

@@ -61,6 +61,7 @@ Stats& Stats::operator+=(const Stats& other) {
   flows += other.flows;
   entries += other.entries;
   tunnels += other.tunnels;
+  users += other.users;
   streams += other.streams;
   rationing += other.rationing;
   large_seats += other.large_seats;

@@ -105,7 +105,7 @@ struct Histogram {
   // In seconds.
   static constexpr auto kBounds =
       std::to_array({25e-6, 50e-6, 1e-4, 2e-4, 3e-4, 4e-4, 5e-4, 6e-4, 8e-4, 1e-3, 1.2e-3, 1.5e-3,
-                     2e-3, 3e-3, 5e-3, 1e-2, 5e-2, 0.2});
+                     2e-3, 3e-3, 4e-3, 5e-3, 1e-2, 5e-2, 0.2});
 
   std::array<uint64_t, kBounds.size() + 1> counts{};
   double sum = 0;
@@ -136,6 +136,8 @@ struct Stats {
   size_t flows = 0;
   size_t entries = 0;
   size_t tunnels = 0;
+  // Those that have carried bytes and are in touch. An outage leaves each user several others.
+  size_t users = 0;
   size_t streams = 0;
   // Shards that ration, their tunnels whose turn it is, and those that wait for one.
   size_t rationing = 0;

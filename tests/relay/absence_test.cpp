@@ -118,6 +118,16 @@ TEST_F(AbsenceTest, AbsentUsersHoldNoPlaceAndKeepTheirStreams) {
   EXPECT_EQ(resets(), 0);
 }
 
+TEST_F(AbsenceTest, OnlyATunnelThatHasServedAndIsInTouchCountsAsAUser) {
+  connect();
+  EXPECT_EQ(context.stats.users, 0);
+  upload_to_a_hung_server();
+  EXPECT_EQ(context.stats.users, 1);
+  wait(2min);
+  EXPECT_EQ(context.stats.users, 0);
+  EXPECT_EQ(context.stats.tunnels, 1);
+}
+
 TEST_F(AbsenceTest, AnIdleUserSoonLeavesItsPlaceToANewOne) {
   config::Fleet fleet = small_fleet();
   fleet.relays[0].max_tunnels = 1;

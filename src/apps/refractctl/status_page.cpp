@@ -21,23 +21,27 @@ constexpr std::string_view kPage =
 #include "status_page.inc"
     ;
 
-// A decoy's flows of about the last minute, those that were won, and its flows of about ten
-// minutes.
+// A decoy's flows of the last minute, those that were won, and its flows of about ten minutes.
 struct DecoyUse {
-  double flows = 0;
-  double won = 0;
+  struct Flows {
+    Instant at;
+    double all = 0, won = 0;
+  };
+  std::deque<Flows> minute;
   double longer = 0;
 
-  void age(double seconds) {
-    flows *= std::exp(-seconds / 60);
-    won *= std::exp(-seconds / 60);
+  void age(Instant now, double seconds) {
+    std::erase_if(minute, [&](const Flows& each) { return each.at < now - 1min; });
     longer *= std::exp(-seconds / 600);
   }
 
-  void add(double more, double more_won) {
-    flows += more;
-    won += more_won;
-    longer += more;
+  void add(const Flows& more) {
+    if (minute.empty() || minute.back().at != more.at) {
+      minute.push_back({more.at});
+    }
+    minute.back().all += more.all;
+    minute.back().won += more.won;
+    longer += more.all;
   }
 };
 
@@ -50,7 +54,7 @@ class History {
     std::map<std::string, NodeStatus> answered;
     double relays = 0;
     for (auto& [decoy, use] : decoys_) {
-      use.age(seconds);
+      use.age(now, seconds);
     }
     for (const NodeStatus& node : nodes) {
       if (node.is_down()) {
@@ -73,8 +77,10 @@ class History {
         point["key " + key] += rate(count, before.keys[key]) * seconds;
       }
       for (const auto& [decoy, counts] : node.decoys) {
-        decoys_[decoy].add(rate(counts.first, before.decoys[decoy].first) * seconds,
-                           rate(counts.second, before.decoys[decoy].second) * seconds);
+        if (counts.first > 0) {
+          decoys_[decoy].add({now, rate(counts.first, before.decoys[decoy].first) * seconds,
+                              rate(counts.second, before.decoys[decoy].second) * seconds});
+        }
       }
       // A relay counts a destination's bytes when it reads them, and the records that carry them
       // may leave seconds later. They are plotted with those records.
@@ -86,6 +92,8 @@ class History {
       point["cover"] += cover;
       point["useful"] += useful;
       point["tunnels"] += static_cast<double>(node.tunnels);
+      point["users"] += static_cast<double>(node.users);
+      point["tags"] += rate(node.tags, before.tags);
       point["mean_load"] += node.load;
       point["peak_load"] = std::max(point["peak_load"], node.load);
       relays += node.is_relay() ? 1 : 0;
@@ -136,8 +144,12 @@ class History {
     std::ranges::sort(all, {}, [](const auto& each) { return -each.second.longer; });
     std::vector<Json> rows;
     for (const auto& [name, use] : std::span(all).first(std::min(all.size(), kMost))) {
+      DecoyUse::Flows sum;
+      for (const DecoyUse::Flows& each : use.minute) {
+        sum = {{}, sum.all + each.all, sum.won + each.won};
+      }
       rows.push_back(
-          {{"name", name}, {"longer", use.longer}, {"flows", use.flows}, {"won", use.won}});
+          {{"name", name}, {"longer", use.longer}, {"flows", sum.all}, {"won", sum.won}});
     }
     return rows;
   }

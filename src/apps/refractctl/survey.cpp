@@ -24,6 +24,7 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       {"tags_total", &status.tags},
       {"shed_total", &status.shed},
       {"tunnels", &status.tunnels},
+      {"users", &status.users},
       {"streams", &status.streams},
       {"taps_up", &status.taps_up},
       {"cover_bytes_total", &status.cover_bytes},
@@ -36,6 +37,9 @@ void read_metrics(const std::string& page, NodeStatus& status) {
     const double value = std::stod(line.substr(line.rfind(' ')));
     if (const auto total = totals.find(name); total != totals.end()) {
       *total->second += static_cast<uint64_t>(value);
+      if (label(line, "reason") == "no_relay" && value > 0) {
+        status.reasons["no_relay"] = static_cast<uint64_t>(value);
+      }
     } else if (name == "decoy_followed_total") {
       status.decoys[label(line, "decoy")].first = static_cast<uint64_t>(value);
     } else if (name == "decoy_won_total") {

@@ -241,6 +241,8 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.gauge("refract_relay_flows", "Flows being followed or spoken for", stats.flows);
   metrics.gauge("refract_relay_entries", "Flows in the table, TIME-WAIT included", stats.entries);
   metrics.gauge("refract_relay_tunnels", "Tunnels", stats.tunnels);
+  metrics.gauge("refract_relay_users",
+                "Tunnels that have served, and were in touch within a minute", stats.users);
   metrics.gauge("refract_relay_pressure", "On the worst shard; over 1 is too much", stats.pressure);
   metrics.gauge("refract_relay_rationing_shards", "Shards where pages take turns", stats.rationing);
   metrics.gauge("refract_relay_large_seats", "Tunnels whose turn it is", stats.large_seats);
@@ -266,12 +268,11 @@ void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics&
 void report(const relay::Catalogue& catalogue, Metrics& metrics) {
   for (const relay::Catalogue::Decoy& decoy : catalogue.decoys()) {
     const Metrics::Labels name{{"decoy", decoy.listed.name}};
-    if (decoy.use->followed > 0) {
-      metrics.counter("refract_relay_decoy_followed_total",
-                      "Tagged flows to a decoy that were followed", decoy.use->followed, name);
-      metrics.counter("refract_relay_decoy_won_total", "Those that were taken over", decoy.use->won,
-                      name);
-    }
+    // Also a count of zero, or a restart would end the alert for a blocked decoy.
+    metrics.counter("refract_relay_decoy_followed_total",
+                    "Tagged flows to a decoy that were followed", decoy.use->followed, name);
+    metrics.counter("refract_relay_decoy_won_total", "Those that were taken over", decoy.use->won,
+                    name);
     if (decoy.listed.learned != 0) {
       metrics.gauge("refract_relay_decoy_learned_seconds",
                     "When its visits were first listed, since 1970", decoy.listed.visits_date(),

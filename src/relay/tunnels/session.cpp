@@ -60,6 +60,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       surplus_(context.admission.surplus_tunnels(), is_surplus() ? 1 : 0),
       placeless_(context.admission.placeless_tunnels(), place == Place::kHeld ? 0 : 1),
       leaving_(context.admission.leaving_tunnels(), 0),
+      user_(context.stats.users, 0),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       firm_streams_(context.admission.firm_streams(), 0),
@@ -221,6 +222,7 @@ void Session::update_gauges(Instant now) {
   const bool is_placeless = place_ != Place::kHeld || is_absent(now);
   placeless_.set(is_placeless ? 1 : 0);
   leaving_.set(is_sent_away_ && !is_placeless ? 1 : 0);
+  user_.set(has_served_ && !is_absent(now) ? 1 : 0);
   if (!is_absent(now)) {
     absence_.reset();
   }
@@ -365,6 +367,7 @@ void Session::move_streams(Instant now) {
   }
   ready_.erase(ready_.begin(), ready_.begin() + turns);
   context_.stats.useful_bytes += moved;
+  has_served_ |= moved > 0;
   rate_.spend(static_cast<int64_t>(moved) * Duration(8ms) / kilobits, kBurst, now);
 }
 
@@ -439,6 +442,7 @@ void Session::charge_datagram(DatagramRate::Way way, size_t bytes, Instant now) 
                         Duration(8ms) /
                         context_.settings->fleet().limits.kilobits_per_second_per_tunnel;
   context_.stats.useful_bytes += bytes;
+  has_served_ = true;
   rate_.spend(cost, kBurst, now);
   datagram_rate_.spend(way, cost * 4 / 3, kBurst, now);
 }
@@ -469,6 +473,7 @@ void Session::end() {
   deserted_bytes_.set(0);
   surplus_.set(0);
   placeless_.set(0);
+  user_.set(0);
   leaving_.set(0);
   absence_.reset();
   stalled_.clear();

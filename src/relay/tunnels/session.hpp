@@ -100,6 +100,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::optional<Counted> counted_;
   Counted surplus_;
   Counted placeless_;
+  Counted user_;
+  bool has_served_ = false;
   Counted leaving_;
   Counted buffered_;
   Counted counted_streams_;
