@@ -79,7 +79,8 @@ def _text(plan: Plan, persona: str, listed: Container[str]) -> str:
                        source_filter=True)
         lines += ["second_way = true"] * (plan.options.warden == "drains")
     for number, relay in enumerate(plan.relays, 1 + len(plan.taps)):
-        lines += _node("[[relay]]", relay, number, shards=plan.options.shards)
+        lines += _node("[[relay]]", relay, number, shards=plan.options.shards,
+                       public_addresses=[], nat64_prefixes=[])
         lines += plan.options.relay_settings
     for warden in plan.wardens:
         lines += _node("[[warden]]", warden, len(plan.nodes), taps=[tap.name for tap in plan.taps])

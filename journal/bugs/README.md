@@ -969,6 +969,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5505: with a full log pipe, the client ignored SIGTERM](fixed/5505-a-full-log-pipe-blocked-the-stop.md)
 - [Bug 5506: a download in pieces ignores the budget of ports (fixed)](fixed/5506-a-download-in-pieces-takes-all-ports.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
+- [Bug 5701: `RefractHandoffsFall` never fired at Prometheus's default interval](fixed/5701-handoffs-fall-never-fired.md)
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)
 - [Bug 5703: the hook could not serve taps whose names have capitals (fixed)](fixed/5703-the-hook-could-not-serve-taps-with-capitals.md)
 - [Bug 5704: a warden was ready though its hook could not reach BIRD (fixed)](fixed/5704-ready-though-the-hook-could-not-reach-bird.md)
@@ -978,6 +979,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5853: a mail program kept the closed browser's history](fixed/5853-a-mail-program-kept-the-history.md)
 - [Bug 5901: a limit that was typed the Russian way was refused](fixed/5901-a-limit-typed-the-russian-way-was-refused.md)
 - [Bug 5905: a damaged stored invitation blocked a good one](fixed/5905-a-damaged-invitation-blocked-a-good-one.md)
+- [Bug 5906: "Users online" was far too high after an outage](fixed/5906-users-online-too-high.md)
+- [Bug 5907: the decoy table looked healthy while all relays were dead](fixed/5907-decoy-table-looked-healthy.md)
 - [Bug 5908: the page showed yesterday's count as today's](fixed/5908-yesterdays-count-was-shown-as-todays.md)
 - [Bug 5950: flows that died together got a good decoy shunned (fixed)](fixed/5950-lost-flows-shun-good-decoys.md)
 - [Bug 5951: lost acknowledgements halt a download (fixed)](fixed/5951-lost-acks-halt-a-download.md)
@@ -994,6 +997,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)
+- [Bug 6141: a missing statement counted as the unsafe answer](fixed/6141-unsafe-defaults.md)
 - [Bug 6180: luck ends the back-off from a station that refuses flows (fixed)](fixed/6180-a-lucky-decoy-ends-the-back-off.md)
 - [Bug 6181: a decoy's poor win rate never mends (fixed)](fixed/6181-a-poor-win-rate-never-mends.md)
 - [Bug 6182: three more verdicts outlive their faults (fixed)](fixed/6182-verdicts-outlive-their-faults.md)

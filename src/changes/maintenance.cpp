@@ -213,14 +213,14 @@ struct Rules : Station {
                           any([&](auto& each) { return each.is_relay() && is_due(each); });
     const bool is_excused = is_operators(node) && !progress.commanded.contains(name);
     const bool lacks_routes = note.unrouted.contains(name) && !took(kRoute) && !node.draining;
-    const Step step = first_of({progress.left.contains(name) ? Step{}
-                                : is_due(status)             ? or_leave(when(!is_early, restart()))
-                                : is_excused                 ? or_leave(come_back())
-                                                             : come_back(),
-                                when(node.draining && note.drained.contains(name), {kResume}),
-                                await(lacks_routes && !status.is_in_service(), longest_start,
-                                      "its routes are off, and it is " + status.summary()),
-                                when(lacks_routes, {kRoute})});
+    Step step = first_of({progress.left.contains(name) ? Step{}
+                          : is_due(status)             ? or_leave(when(!is_early, restart()))
+                          : is_excused                 ? or_leave(come_back())
+                                                       : come_back(),
+                          when(node.draining && note.drained.contains(name), {kResume}),
+                          await(lacks_routes && !status.is_in_service(), longest_start,
+                                "its routes are off, and it is " + status.summary()),
+                          when(lacks_routes, {kRoute})});
     if (step.action != kEnd) {
       return step;
     }
@@ -366,7 +366,7 @@ struct Roll : Station {
   Step finish() const {
     std::string left;
     for (const auto& [name, cause] : progress.left) {
-      left += "\n" + name + ": " + cause;
+      left += fmt::format("\n{}: {}", name, cause);
     }
     note = left.empty() ? Note{.tentative = note.tentative} : note;
     return first_of({fail_if(!left.empty(), "these were left as they were:" + left),

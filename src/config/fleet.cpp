@@ -57,6 +57,7 @@ Tap read_tap(Section& section) {
   section.number("max_flows", tap.max_flows, 1, kMost);
   section.optional("observe_only", tap.observe_only);
   section.optional("pass_link_state", tap.pass_link_state);
+  tap.source_filter = false;
   section.optional("source_filter", tap.source_filter);
   section.optional("second_way", tap.second_way);
   // 0.5.0 wrote these two, which have no effect.

@@ -38,7 +38,8 @@ struct StationModel {
     std::string text = "version = 1\n[station]\nkeys = [1]\n" + decoy_table("a.test");
     std::vector<std::string> names;
     for (unsigned i = 0; i < taps; ++i) {
-      text += tap_table(names.emplace_back(fmt::format("tap{}", i)), 1 + i);
+      text +=
+          tap_table(names.emplace_back(fmt::format("tap{}", i)), 1 + i) + "source_filter = true\n";
     }
     for (unsigned i = 0; i < relays; ++i) {
       text += relay_table(fmt::format("relay{}", i), 10 + i);

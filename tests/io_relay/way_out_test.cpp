@@ -20,6 +20,10 @@ TEST(WayOut, ARelayBehindANatNeedsAPublicAddressOfThatFamily) {
       ip route add default dev out src 198.19.1.1)"),
               0);
     config::Relay relay{{.name = "relay0"}};
+    EXPECT_THAT(unnamed_nat(relay).value_or(""), testing::HasSubstr("relay0 public_addresses"));
+    relay.public_addresses.emplace();
+    EXPECT_THAT(unnamed_nat(relay).value_or(""), testing::HasSubstr("relay0 nat64_prefixes"));
+    relay.nat64_prefixes.emplace();
     EXPECT_EQ(unnamed_nat(relay), std::nullopt) << "a private backplane is no NAT";
     ASSERT_EQ(std::system("ip route replace default dev out src 10.1.0.2"), 0);
     EXPECT_THAT(unnamed_nat(relay).value_or(""), testing::HasSubstr("from 10.1.0.2"));

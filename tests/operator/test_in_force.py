@@ -318,7 +318,7 @@ def test_a_tap_that_is_written_by_hand_only_observes(ctl: Operator, command: lis
     ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
     assert "east only observes" in ctl(*command)
     taps = tomllib.loads(ctl.fleet.read_text())["tap"]
-    assert [tap.get("source_filter") for tap in taps] == [None, False]
+    assert [tap.get("source_filter") for tap in taps] == [True, False]
     assert "east is in service" in ctl.run("tap", "confirm", "east", "--source-filter").stdout
 
 
@@ -341,3 +341,16 @@ def test_a_restore_keeps_an_edit_that_the_nodes_run(ctl: Operator, way: str) -> 
     ctl("recover")
     ctl("apply")
     assert closed_ports(ctl.root / "relay0") == [465]
+
+
+def test_a_stored_tap_with_no_statement_serves_once_a_change_has_written_one(ctl: Operator) -> None:
+    def withholds() -> bool:
+        return "refract_tap_gated_flows" in ctl.page("tap0", "metrics")
+
+    assert "source_filter" not in ctl.fleet.read_text() and withholds()
+    assert "tap0 stays in service" in ctl("apply")
+    assert not withholds()
+    ctl("set", "tap0", "source_filter", "false")
+    ctl.edit("source_filter = false\n", "")
+    assert "tap0 only observes" in ctl("apply")
+    assert withholds()

@@ -219,7 +219,13 @@ def test_a_change_keeps_the_folders_history_and_its_opt_out(stored, mark: str) -
     for field in before.keys() - {"earlier", "serial", "files", "sound"}:
         assert after[field] == before[field], field
     assert f"opted out    {mark}" in ctl(stored, "bundle", "show", "bundle.txt")
-    assert contents(stored / "station").items() >= kept.items()
+    now = contents(stored / "station")
+    if stored.name == "0.4.0":
+        for name in ("fleet.toml", ".fleet.sent"):
+            path = stored / "station" / name
+            assert now[path].count(b"source_filter = true\n") == 2
+            now[path] = now[path].replace(b"source_filter = true\n", b"")
+    assert now.items() >= kept.items()
 
 
 def daily_survey(stored) -> str:

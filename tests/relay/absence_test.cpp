@@ -119,9 +119,9 @@ TEST_F(AbsenceTest, AbsentUsersHoldNoPlaceAndKeepTheirStreams) {
 }
 
 TEST_F(AbsenceTest, OnlyATunnelThatHasServedAndIsInTouchCountsAsAUser) {
-  connect();
+  FakeEgress::Peer& peer = upload_to_a_hung_server();
   EXPECT_EQ(context.stats.users, 0);
-  upload_to_a_hung_server();
+  read_on(peer);
   EXPECT_EQ(context.stats.users, 1);
   wait(2min);
   EXPECT_EQ(context.stats.users, 0);

@@ -202,6 +202,16 @@ bool is_same_machine(const FleetFiles& files, const std::optional<config::Node>&
          std::ranges::any_of(visit(files, {now, was.value_or(now)}), is_it);
 }
 
+// What fleet_in_force() was read from.
+std::string text_in_force(const FleetFiles& files, const Change& change) {
+  if (last_sent(files) == change.in_force) {
+    return io::read_text(files.resolve(kSentName));
+  }
+  const auto held =
+      std::ranges::find(change.nodes, std::optional(change.in_force), &Holding::fleet);
+  return held != change.nodes.end() ? held->fleet_text : change.file_as_read;
+}
+
 }  // namespace
 
 config::Fleet fleet_in_force(const FleetFiles& files, const State& last,
@@ -220,15 +230,29 @@ config::Fleet fleet_in_force(const FleetFiles& files, const State& last,
 void hold_new_taps_back(const FleetFiles& files, const Change& change, config::FleetText& text) {
   const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
   for (const config::Tap& tap : proposed.taps) {
-    const auto serves_in = [&](const config::Fleet& fleet) {
-      const auto was = std::ranges::find(fleet.taps, tap.name, &config::Node::name);
-      return was != fleet.taps.end() && was->source_filter;
+    if (text.get("tap", tap.name, "source_filter")) {
+      continue;
+    }
+    // Earlier releases took a tap to have the filter unless its table said otherwise. Every change
+    // now writes the key, so a tap that was sent without it is of their time.
+    const auto serves_in = [&](const std::string& sent) {
+      const config::FleetText was(sent, FleetFiles::kFleetName);
+      return was.get("tap", tap.name, "id") && was.get("tap", tap.name, "source_filter") != "false";
     };
     // Nodes may run a copy of an edit that no change has saved.
-    const bool serves = find_node(change.in_force, tap.name) ? serves_in(change.in_force)
-                                                             : change.lingers(files, serves_in);
-    if (!serves && !text.get("tap", tap.name, "source_filter")) {
-      text.set(tap.name, {"source_filter", "false"});
+    const auto runs_so = [&](const Holding& held) {
+      return held.fleet && serves_in(held.fleet_text);
+    };
+    const bool serves = find_node(change.in_force, tap.name)
+                            ? serves_in(text_in_force(files, change))
+                            : std::ranges::any_of(change.nodes, runs_so);
+    text.set(tap.name, {"source_filter", fmt::to_string(serves)});
+    if (serves) {
+      fmt::print(
+          "{0} stays in service, with `source_filter = true`. If the carrier has not confirmed "
+          "that, run `refractctl set {0} source_filter false`.\n",
+          tap.name);
+    } else {
       fmt::print("{0} only observes until you run `refractctl tap confirm {0} --source-filter`.\n",
                  tap.name);
     }

@@ -11,7 +11,8 @@ namespace refract::ctl {
 config::Fleet fleet_in_force(const io::FleetFiles& files, const State& last,
                              const std::vector<Holding>& nodes);
 
-// Has each new tap only observe, unless its table makes the statement about source filters.
+// Writes the statement about source filters into each tap's table that lacks it: false for a new
+// tap, which then only observes, and true for one that is in service.
 void hold_new_taps_back(const io::FleetFiles& files, const Change& change, config::FleetText& text);
 
 // Throws Error if the release's fleet file would cut off a node that is in use, undo its removal,

@@ -6,6 +6,7 @@
 #include "apps/refractctl/profile_version.hpp"
 #include "apps/refractctl/status_page.hpp"
 #include "apps/refractctl/survey.hpp"
+#include "config/fleet_releases.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
@@ -79,11 +80,12 @@ void print_decoys(const io::Json& rows) {
   }
 }
 
-// Relays that were listed with no such statement serve, and detect only some NATs.
+// Relays that were listed with no such statement serve nobody.
 void ask_about_nats(const config::Fleet& fleet, const std::vector<NodeStatus>& nodes) {
-  // In the middle of an upgrade, the older nodes would refuse a fleet file with the answers.
+  // In the middle of an upgrade, nodes before 0.6.0 would refuse a fleet file with the answers.
   if (std::ranges::any_of(nodes, [](const NodeStatus& node) {
-        return !node.is_down() && node.version != REFRACT_VERSION;
+        return !node.is_down() &&
+               !config::keys_unknown_to(node.version, "[[relay]]\nnat64_prefixes = []").empty();
       })) {
     return;
   }
@@ -96,7 +98,7 @@ void ask_about_nats(const config::Fleet& fleet, const std::vector<NodeStatus>& n
     }
     if (!names.empty()) {
       fmt::print(stderr,
-                 "warning: {} {}? If so, users may reach private hosts through it. Answer with "
+                 "warning: {} {}? Until you say, such a relay serves nobody. Answer with "
                  "`refractctl set {} {}`, or with `none` as the value.\n",
                  question, absl::StrJoin(names, ", "), names.size() == 1 ? names[0] : "NAME",
                  setting);

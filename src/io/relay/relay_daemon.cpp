@@ -112,9 +112,10 @@ config::Fleet read_fleet(const FleetFiles& files, const RelayOptions& options) {
   config::Fleet fleet = files.fleet();
   auto& self =
       *std::ranges::find(fleet.relays, fleet.relay(options.name).name, &config::Relay::name);
-  std::vector<Prefix>& named =
-      self.public_addresses ? *self.public_addresses : self.public_addresses.emplace();
-  std::ranges::copy(options.public_addresses, std::back_inserter(named));
+  for (const Prefix& named : options.public_addresses) {
+    (self.public_addresses ? *self.public_addresses : self.public_addresses.emplace())
+        .push_back(named);
+  }
   return fleet;
 }
 

@@ -59,7 +59,13 @@ size_t exit_index(std::span<const IpAddress> sources, relay::Way way, tunnel::Ex
 }
 
 std::optional<std::string> unnamed_nat(const config::Relay& relay) {
-  const auto addresses = relay.public_addresses.value_or(std::vector<Prefix>());
+  if (!relay.public_addresses || !relay.nat64_prefixes) {
+    return fmt::format(
+        "users could reach private hosts through a NAT, so it serves nobody until you run "
+        "`refractctl set {} {}`, with a list or `none`",
+        relay.name, relay.public_addresses ? "nat64_prefixes" : "public_addresses");
+  }
+  const std::vector<Prefix>& addresses = *relay.public_addresses;
   for (const IpAddress& source : sources_of(relay)) {
     const auto stands_for_it = [&](const Prefix& named) {
       return named.address.is_v4() == source.is_v4() && !relay::needs_nat(named.address);
