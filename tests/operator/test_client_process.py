@@ -154,10 +154,9 @@ def test_a_silent_resolver_holds_up_no_stop_with_only_ipv6(command, tmp_path):
     with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
         run("ip address add 2001:db8::2 dev lo nodad".split())
         resolver.bind(("::1", 53))
-        resolver.settimeout(60)
         with client(command, tmp_path, *with_resolver(tmp_path, "::1"),
                     "env", "RES_OPTIONS=timeout:30 attempts:3") as process:
-            resolver.recv(512)
+            await_query(resolver)
             process.terminate()
             assert process.wait(25) == 0
 
@@ -210,6 +209,16 @@ def test_a_lost_answer_that_the_system_calls_a_denial_is_asked_again(command, tm
             assert any(is_asked() for _ in range(120))
 
 
+def await_query(resolver):
+    """A program keeps asking. Unasked, a client seeks a station only in its first 10 s, and one
+    that stood still for those would never look for a NAT64."""
+    def comes():
+        with ask_proxy(b"CONNECT blocked.example:443 HTTP/1.1"):
+            return select.select([resolver], [], [], 1)[0]
+
+    wait_until(comes, "a query", 60)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2026: the pause is a minute")
 def test_a_resolver_that_has_failed_twice_is_soon_asked_for_the_nat64_again(command, tmp_path):
     with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
@@ -229,7 +238,8 @@ def test_a_resolver_that_has_failed_twice_is_soon_asked_for_the_nat64_again(comm
         run("ip address add 2001:db8::2 dev lo nodad".split())
         resolver.bind(("::1", 53))
         with client(command, tmp_path, *with_resolver(tmp_path, "::1")):
-            if not (select.select([resolver], [], [], 60)[0] and fail_searches(2, 120)):
+            await_query(resolver)
+            if not fail_searches(2, 120):
                 pytest.fail("the client did not search twice")
             assert fail_searches(3, 15)
 
@@ -238,8 +248,8 @@ def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tm
     with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
         run("ip address add 2001:db8::2 dev lo nodad".split())
         resolver.bind(("::1", 53))
-        resolver.settimeout(60)
         with client(command, tmp_path, *with_resolver(tmp_path, "::1")):
+            await_query(resolver)
             query, asker = resolver.recvfrom(512)
             no_such_record = query[:2] + b"\x81\x80" + query[4:]
             resolver.sendto(no_such_record, asker)
