@@ -1003,4 +1003,5 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6182: three more verdicts outlive their faults (fixed)](fixed/6182-verdicts-outlive-their-faults.md)
 - [Bug 6200: a full relay dropped a silent user's acknowledged bytes (fixed)](fixed/6200-a-full-relay-dropped-a-silent-users-bytes.md)
 - [Bug 6201: a stop dropped a closed program's upload in silence (fixed in a terminal)](fixed/6201-a-stop-dropped-a-closed-programs-upload.md)
+- [Bug 6230: a farewell that went to a missing address family waited for seconds](fixed/6230-a-farewell-went-to-a-missing-family.md)
 - [Bug 6231: a long stall on the way made the check measure a false pace](fixed/6231-a-long-stall-gave-a-false-pace.md)

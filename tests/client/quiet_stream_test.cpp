@@ -131,33 +131,43 @@ TEST(SlowListener, AtTheDailyCapNoFlowProlongsADestinationsWait) {
   }
 }
 
-// The flow is silent for so long anyway that it outlives the cut.
-TEST(SlowListener, TellsItsRelayThatItHasGivenTheTunnelUp) {
+// From the relay's first contact after a cut. The flow is silent for so long anyway that it
+// outlives that.
+Duration wait_for_a_farewell(uint64_t seed) {
   World world({sites()[kCalls], site({.host = "feed.example",
                                       .download = 100,
                                       .calls = 1,
                                       .pushes = 20,
-                                      .pause = {40'000'000, 41'000'000}})});
+                                      .pause = {40'000'000, 41'000'000}})},
+              seed);
   std::shared_ptr<tunnel::Tunnel> relay;
   world.destination = [&](const auto& tunnel, const tunnel::Event& /*event*/) { relay = tunnel; };
   const StreamId id = world.client().open({"blocked.example", 443}, world.now());
   world.run(10s);
   world.sites[0].route = Route::kBlocked;
   world.run(30s);
-  ASSERT_GT(world.sites[1].flows, 0);
+  EXPECT_GT(world.sites[1].flows, 0);
   const Instant mended = world.up.free_at = world.down.free_at = world.now() + 57s;
   // Nothing that was dialled meanwhile arrives late, with room for the news.
   world.sites[0].route = world.sites[1].route = Route::kSilent;
   world.agenda.at(mended, [&] { world.sites[0].route = world.sites[1].route = Route::kTapped; });
   world.run(kLongestStall);
   world.client().set_allowance(world.client().spent(), world.now());
-  ASSERT_TRUE(world.run(1s, [&] { return world.client().ending(id).has_value(); }));
+  EXPECT_TRUE(world.run(1s, [&] { return world.client().ending(id).has_value(); }));
   world.client().set_allowance(UINT64_MAX, world.now());
   world.client().close(id, Ending::kReset, world.now());
   const Instant closed = world.now();
-  ASSERT_TRUE(world.run(20s, [&] { return relay->last_contact() > mended; }));
+  EXPECT_TRUE(world.run(20s, [&] { return relay->last_contact() > mended; }));
+  const Instant heard = world.now();
   EXPECT_TRUE(world.run(4s, [&] { return relay->peer_has_left(); }));
   EXPECT_LE(world.now() - closed, 20s);
+  return world.now() - heard;
+}
+
+TEST(SlowListener, TellsItsRelayThatItHasGivenTheTunnelUp) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    EXPECT_LE(wait_for_a_farewell(seed) / 1ms, 3000) << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongListener, testing::Range<uint64_t>(1, 4));

@@ -14,5 +14,7 @@ By default that pays for 24 KB a second in all, so with five decoys even one who
 **Left.** A probe every 4 s fits the budget only if its visit is under 95 KB, so with heavier decoys one of the two promises must give way. A higher `--idle-budget` shortens the wait. To leave a plain probe early would be cheap, and would mark the user.
 
 Since [one forecast](../../decisions/one-forecast.md) serves all programs, a chat that began just before the outage waits 7.3 s even with a light decoy, which has not yet served. It waited under 5 s before.
+A trace from before f52f4748 shows why. The first flows all go to one decoy of 105 KB, so that one gets half of the budget, which pays for a probe every 7.4 s. The light one is due every 15 s. Between outages it is dialled once, by IPv6, which the model's client lacks, and so stays unproved.
+To give the half to a decoy that has not served would make the wait 44 s whenever that one passes no tap. The lead is a trial of the lightest decoy as a tunnel opens. Neither was tried.
 
 **Tests.** `OneLightDecoy.AChatGoesOn*`. `NoLightDecoy.AChatGoesOn*` and `OneLightDecoy.SoDoesOne*` are expected to fail.
