@@ -117,7 +117,8 @@ std::optional<tunnel::Destination> Device::destination_at(const Endpoint& target
   if (!host || target.port == 0 || (is_local(target.address) && !rules_.covers(*host))) {
     return std::nullopt;
   }
-  return tunnel::Destination{*host, target.port};
+  return tunnel::Destination{is_made_up(target.address) ? names_.spelling(target.address) : *host,
+                             target.port};
 }
 
 void Device::handle_ending(StreamId id, tunnel::Ending ending, Instant now) {

@@ -60,8 +60,12 @@ std::optional<std::string> Names::name_at(const IpAddress& address) {
 }
 
 std::string Names::spelling_for_datagram(const IpAddress& address) {
-  Entry& entry = *by_address_.at(address);
-  entry.has_had_datagram = true;
+  by_address_.at(address)->has_had_datagram = true;
+  return spelling(address);
+}
+
+std::string Names::spelling(const IpAddress& address) const {
+  const Entry& entry = *by_address_.at(address);
   std::string spelling = entry.name;
   uint32_t bits = entry.renewals;
   for (char& letter : spelling) {

@@ -17,8 +17,8 @@ namespace refract::device {
 //
 // A program that looks a name up again must reach what the name means now, while a call that has
 // kept its address stays with its server. So once datagrams have gone to a name's address, its next
-// lookup gets a new one. Each has its own spelling in capitals and small letters, and a relay looks
-// a name up afresh when a socket changes the spelling.
+// lookup gets a new one. Each has its own spelling in capitals and small letters, and a relay keeps
+// each spelling with its own server.
 class Names {
  public:
   static constexpr size_t kMost = 65536;
@@ -36,7 +36,8 @@ class Names {
   std::optional<IpAddress> assign(const std::string& name);
   std::optional<IpAddress> address_of(const std::string& name);
   std::optional<std::string> name_at(const IpAddress& address);
-  // The address must have a name.
+  // For these two, the address must have a name.
+  [[nodiscard]] std::string spelling(const IpAddress& address) const;
   std::string spelling_for_datagram(const IpAddress& address);
 
  private:

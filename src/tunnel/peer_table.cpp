@@ -24,9 +24,15 @@ constexpr Duration kLongestHold = DatagramSender::kLongestWait;
 // IPv4 has the even sockets, and IPv6 the odd ones.
 constexpr size_t kFamilies = 2;
 constexpr size_t kTraces = 1021;
+// Of one name, so that a program which asks again and again crowds out no other name.
+constexpr ptrdiff_t kMostSpellings = 4;
 
 auto least_used(auto& table) {
   return std::ranges::min_element(table, {}, [](const auto& entry) { return entry.second.used; });
+}
+
+auto is_spelling_of(const std::string& name) {
+  return [&name](const std::string& spelling) { return absl::EqualsIgnoreCase(spelling, name); };
 }
 
 size_t trace_of(const Endpoint& endpoint, size_t socket) {
@@ -48,17 +54,9 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
     return;
   }
   std::erase_if(names_, [&](const auto& entry) { return entry.second.used + kPeerLife <= now; });
-  const std::string key = absl::AsciiStrToLower(to.host);
-  const auto found = names_.find(key);
+  const auto found = names_.find(to.host);
   if (found != names_.end()) {
-    Name& name = found->second;
-    name.move_if_due(now);
-    name.is_stale |= !name.spelling.empty() && name.spelling != to.host;
-    name.spelling = to.host;
-    if (name.is_stale && look_up(key)) {
-      hold(to, payload, name.used = now);
-      return;
-    }
+    found->second.move_if_due(now);
   }
   const bool has_address = found != names_.end() && !found->second.addresses.empty();
   if (has_address) {
@@ -67,7 +65,7 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
     name.in_vain_since = std::min(name.in_vain_since, now - unawaited) + unawaited;
   }
   const bool is_due = found == names_.end() || found->second.in_vain_since <= now - kAskAgain;
-  const bool is_asking = is_due && look_up(key);
+  const bool is_asking = is_due && look_up(to.host);
   if (has_address) {
     found->second.asked_at = std::min(found->second.asked_at, is_asking ? now : kNever);
     send_to_any(found->second.addresses, to, payload, now);
@@ -77,14 +75,18 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
 }
 
 // False if too many lookups are under way.
-bool PeerTable::look_up(const std::string& name) {
-  if (std::ranges::count(lookups_, name) > 0) {
+bool PeerTable::look_up(const std::string& spelling) {
+  if (std::ranges::count(lookups_, spelling) > 0) {
     return true;
   }
-  if (lookups_.size() == kMostNames || !network_.may_look_up()) {
+  const bool is_under_way = std::ranges::any_of(lookups_, is_spelling_of(spelling));
+  if (lookups_.size() == kMostNames || (!is_under_way && !network_.may_look_up())) {
     return false;
   }
-  network_.look_up(lookups_.emplace_back(name));
+  lookups_.push_back(spelling);
+  if (!is_under_way) {
+    network_.look_up(absl::AsciiStrToLower(spelling));
+  }
   return true;
 }
 
@@ -99,13 +101,19 @@ void PeerTable::hold(const Destination& to, ByteView payload, Instant now) {
   }
 }
 
-std::vector<IpAddress> PeerTable::Name::choose(std::span<const IpAddress> found) const {
+std::vector<IpAddress> PeerTable::choose(const std::string& spelling,
+                                         std::span<const IpAddress> found,
+                                         std::span<const IpAddress> present) const {
+  // A new spelling has only borrowed its present addresses.
+  const bool is_new = !names_.contains(spelling);
   std::vector<IpAddress> chosen;
   // No handshake would show that an address leads nowhere, so IPv4, which does so less often, is
   // first.
   for (const bool is_v4 : {true, false}) {
     const auto best = std::ranges::max_element(found, {}, [&](const IpAddress& address) {
-      return std::pair(address.is_v4() == is_v4, std::ranges::count(addresses, address));
+      const bool is_present = std::ranges::count(present, address) > 0;
+      return std::tuple(address.is_v4() == is_v4, is_present && !is_new,
+                        network_.seniority(spelling, address), is_present);
     });
     if (best != found.end() && best->is_v4() == is_v4) {
       chosen.push_back(*best);
@@ -114,8 +122,7 @@ std::vector<IpAddress> PeerTable::Name::choose(std::span<const IpAddress> found)
   return chosen;
 }
 
-void PeerTable::Name::follow(std::span<const IpAddress> found, Instant now) {
-  std::vector<IpAddress> chosen = choose(found);
+void PeerTable::Name::follow(std::vector<IpAddress> chosen, Instant now) {
   // What delayed the lookup, or lost half of it, may also be what silenced the peer.
   const bool lacks_a_family = std::ranges::any_of(addresses, [&](const IpAddress& old) {
     return std::ranges::count(chosen, old.is_v4(), &IpAddress::is_v4) == 0;
@@ -135,28 +142,51 @@ void PeerTable::Name::move_if_due(Instant now) {
   }
 }
 
-void PeerTable::handle_lookup(const std::string& name,
-                              std::optional<std::span<const IpAddress>> found, Instant now) {
-  std::erase(lookups_, name);
-  if (names_.size() == kMostNames && !names_.contains(name)) {
+// It keeps the addresses of the name's latest spelling, unless the lookup leads elsewhere.
+void PeerTable::add_spelling(const std::string& spelling, Found found, Instant now) {
+  std::vector<decltype(names_)::iterator> others;
+  for (auto each = names_.begin(); each != names_.end(); ++each) {
+    if (is_spelling_of(spelling)(each->first)) {
+      others.push_back(each);
+    }
+  }
+  std::ranges::sort(others, {}, [](const auto& each) { return each->second.used; });
+  std::vector<IpAddress> addresses;
+  if (!others.empty()) {
+    addresses = others.back()->second.addresses;
+  }
+  if (found) {
+    addresses = choose(spelling, *found, addresses);
+  }
+  if (std::ssize(others) == kMostSpellings) {
+    names_.erase(others.front());
+  } else if (names_.size() == kMostNames) {
     names_.erase(least_used(names_));
   }
-  Name& entry = names_[name];
-  const bool has_answered = entry.in_vain_since > entry.asked_at;
-  if (std::exchange(entry.is_stale, false) && found) {
-    entry.addresses = entry.choose(*found);
-    entry.moves_at = kNever;
-  } else if (found && !has_answered) {
-    entry.follow(*found, now);
+  names_[spelling] = {.addresses = std::move(addresses), .used = now, .in_vain_since = now};
+}
+
+void PeerTable::handle_lookup(const std::string& name, Found found, Instant now) {
+  for (std::string& spelling : std::exchange(lookups_, {})) {
+    const auto known = names_.find(spelling);
+    if (!is_spelling_of(name)(spelling)) {
+      lookups_.push_back(std::move(spelling));
+    } else if (known == names_.end()) {
+      add_spelling(spelling, found, now);
+    } else {
+      Name& entry = known->second;
+      if (const bool has_answered = entry.in_vain_since > entry.asked_at; found && !has_answered) {
+        entry.follow(choose(spelling, *found, entry.addresses), now);
+      }
+      entry.used = entry.in_vain_since = now;
+      entry.asked_at = kNever;
+    }
   }
-  entry.used = entry.in_vain_since = now;
-  entry.asked_at = kNever;
   for (Held& held : std::exchange(held_, {})) {
     if (!absl::EqualsIgnoreCase(held.to.host, name)) {
       held_.push_back(std::move(held));
-    } else if (held.since > now - kLongestHold) {
-      entry.spelling = held.to.host;
-      send_to_any(entry.addresses, held.to, held.payload, now);
+    } else if (held.since > now - kLongestHold && names_.contains(held.to.host)) {
+      send_to_any(names_.at(held.to.host).addresses, held.to, held.payload, now);
     }
   }
 }
@@ -170,7 +200,12 @@ void PeerTable::send_to_any(std::span<const IpAddress> addresses, const Destinat
       if (peers_.size() == kMostPeers && !peers_.contains({endpoint, socket})) {
         crowd_out_a_peer(now);
       }
-      peers_[{endpoint, socket}] = {to, now};
+      Peer& peer = peers_[{endpoint, socket}];
+      if (peer.named != to) {
+        peer.named = to;
+        peer.use = network_.use_server(to.host, address);
+      }
+      peer.used = now;
       return;
     }
   }
@@ -229,10 +264,12 @@ const Destination* PeerTable::handle_answer(size_t socket, const Endpoint& from,
   if (peer == peers_.end() || now >= peer->second.used + kPeerLife) {
     return nullptr;
   }
-  if (const auto name = names_.find(absl::AsciiStrToLower(peer->second.named.host));
-      name != names_.end() && std::ranges::count(name->second.addresses, from.address) > 0) {
-    name->second.in_vain_since = name->second.moves_at = kNever;
-    name->second.was_spared = false;
+  for (auto& [spelling, name] : names_) {
+    if (is_spelling_of(peer->second.named.host)(spelling) &&
+        std::ranges::count(name.addresses, from.address) > 0) {
+      name.in_vain_since = name.moves_at = kNever;
+      name.was_spared = false;
+    }
   }
   return &peer->second.named;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <memory>
 
 #include "tunnel/types.hpp"
 #include "wire/address.hpp"
@@ -16,8 +17,8 @@ namespace refract::tunnel {
 // It behaves as a well-mannered NAT does: the peers of an address family see one socket, which ICE
 // relies on, and only those that were lately sent to can answer. But nothing in an answer shows
 // which of two names of one address and port was asked, so the second gets another socket.
-// A name that is spelled in other capitals than before is the same name, and is looked up afresh:
-// so the whole device says that its program has asked DNS again.
+// Each spelling of a name, in capitals and small letters, has its own lookup and its own addresses:
+// by a new one the whole device says that its program has asked DNS again.
 // What cannot be sent is dropped without a word.
 class PeerTable {
  public:
@@ -39,6 +40,16 @@ class PeerTable {
     // Opens that socket if need be. A number serves one family. False if there is no way there.
     virtual bool send_from(size_t socket, const Endpoint& to, ByteView payload) = 0;
     virtual void close_socket(size_t socket) = 0;
+    // The result is kept while the server is a peer, so that the user's other sockets can join it.
+    virtual std::shared_ptr<void> use_server(const std::string& /*spelling*/,
+                                             const IpAddress& /*server*/) {
+      return nullptr;
+    }
+    // Of a name's servers, the one with the highest is joined.
+    [[nodiscard]] virtual uint64_t seniority(const std::string& /*spelling*/,
+                                             const IpAddress& /*server*/) const {
+      return 0;
+    }
   };
 
   explicit PeerTable(Network& network) : network_(network) {}
@@ -54,6 +65,7 @@ class PeerTable {
   struct Peer {
     Destination named;
     Instant used;
+    std::shared_ptr<void> use;
   };
 
   // A name keeps its address while that answers or is still listed, so that a call stays with one
@@ -71,13 +83,9 @@ class PeerTable {
     Instant asked_at = kNever;
     // The last lookup was not believed, and no peer has answered since.
     bool was_spared = false;
-    // As it was last sent to. If that has changed since its lookup, datagrams wait for the next.
-    std::string spelling;
-    bool is_stale = false;
 
-    [[nodiscard]] std::vector<IpAddress> choose(std::span<const IpAddress> found) const;
     void move_if_due(Instant now);
-    void follow(std::span<const IpAddress> found, Instant now);
+    void follow(std::vector<IpAddress> chosen, Instant now);
   };
 
   // Peers that were crowded out may still answer, so their sockets stay closed to other names. All
@@ -95,7 +103,13 @@ class PeerTable {
     Instant since;
   };
 
-  bool look_up(const std::string& name);
+  using Found = std::optional<std::span<const IpAddress>>;
+
+  bool look_up(const std::string& spelling);
+  void add_spelling(const std::string& spelling, Found found, Instant now);
+  [[nodiscard]] std::vector<IpAddress> choose(const std::string& spelling,
+                                              std::span<const IpAddress> found,
+                                              std::span<const IpAddress> present) const;
   void hold(const Destination& to, ByteView payload, Instant now);
   void send_to_any(std::span<const IpAddress> addresses, const Destination& to, ByteView payload,
                    Instant now);
@@ -108,7 +122,7 @@ class PeerTable {
   absl::btree_map<std::pair<Endpoint, size_t>, Peer> peers_;
   // Empty until the first is needed.
   std::vector<Trace> traces_;
-  // These two are in small letters.
+  // These two go by spelling.
   std::map<std::string, Name> names_;
   std::vector<std::string> lookups_;
   std::vector<Held> held_;

@@ -213,6 +213,8 @@ TEST_F(DeviceTest, ANameThatIsLookedUpAgainIsSpelledAnewOnlyForThoseWhoAsked) {
   EXPECT_EQ(spelling_of(first), "vpn.example");
   wait(1s);
   EXPECT_EQ(spelling_of(look_up()), "vPn.example");
+  send(program, second, kSyn);
+  EXPECT_EQ(streams.at(last).host, "Vpn.example");
   EXPECT_EQ(names.name_at(second.address), "vpn.example");
 }
 

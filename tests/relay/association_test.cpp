@@ -207,5 +207,56 @@ TEST_F(AssociationTest, ItsSocketClosesWhenItsClientIsGone) {
   EXPECT_EQ(egress.ports.at(0).listener, nullptr);
 }
 
+// Each lookup of the name lists its servers anew.
+struct OneServerTest : AssociationTest {
+  using Listed = std::initializer_list<std::string_view>;
+
+  std::string by_tcp(const std::string& spelling, Listed listed) {
+    id = client->open({spelling, 443}).value();
+    exchange();
+    EXPECT_EQ(egress.queries.back().name, "call.example");
+    egress.queries.back().answer(listed, now);
+    go_on(lag);
+    egress.peers.back().become(Socket::State::kOpen, now);
+    exchange();
+    return egress.peers.back().endpoint.address.to_string();
+  }
+  std::string by_udp(const std::string& spelling, Listed listed) {
+    id = associate();
+    send(spelling);
+    egress.queries.back().answer(listed, now);
+    return egress.ports.back().sent.back().first.address.to_string();
+  }
+
+  const std::string one = "198.18.0.1", two = "198.18.0.2";
+  Duration lag{};
+};
+
+TEST_F(OneServerTest, ASpellingsSocketsJoinTheServerThatItsFirstHasReached) {
+  ASSERT_EQ(by_tcp("call.example", {one, two}), one);
+  ASSERT_EQ(by_udp("Call.example", {two, one}), two);
+  EXPECT_EQ(by_udp("call.example", {two, one}), one);
+  EXPECT_EQ(by_udp("Call.example", {one, two}), two);
+  lag = 1100ms;
+  EXPECT_EQ(by_tcp("call.example", {two, one}), one) << "though its first SYN is lost";
+  EXPECT_EQ(by_tcp("Call.example", {one, two}), two);
+}
+
+TEST_F(OneServerTest, NoClosedStreamOtherUserOrSilentServerHoldsADialBack) {
+  by_tcp("call.example", {one, two});
+  client->close(id, tunnel::Ending::kReset);
+  exchange();
+  EXPECT_EQ(by_tcp("call.example", {two, one}), two);
+  come_back();
+  EXPECT_EQ(by_tcp("call.example", {one, two}), one);
+  lag = 1600ms;
+  EXPECT_EQ(by_tcp("call.example", {one, two}), two);
+}
+
+TEST_F(OneServerTest, SoTheyDoIfEachLookupListsAnotherServerAlone) {
+  ASSERT_EQ(by_udp("Call.example", {one}), one);
+  KNOWN_BUG(6240, { EXPECT_EQ(by_udp("Call.example", {two}), one); });
+}
+
 }  // namespace
 }  // namespace refract::relay

@@ -206,5 +206,31 @@ TEST_F(PeerTableTest, ADatagramToEachOfItsNamesAtOnceArrives) {
   EXPECT_EQ(sent.size(), PeerTable::kMostNames);
 }
 
+TEST_F(PeerTableTest, AnOldSpellingStaysWithItsServerWhenANewOneLeadsElsewhere) {
+  const Way first = reach("call");
+  for (const char* spelling : {"Call", "cAll", "CAll", "caLl", "CaLl", "cALl"}) {
+    send(spelling, 5004);
+    resolve("call", {"198.18.0.2"});
+    EXPECT_EQ(last_address(), "198.18.0.2");
+    send("call");
+    ASSERT_EQ(sent.back(), first);
+    EXPECT_EQ(answerer(first), "call");
+  }
+}
+
+TEST_F(PeerTableTest, ManySpellingsOfOneNameCrowdOutNoOtherName) {
+  const Way first = reach("call");
+  for (size_t bits = 0; bits < 2 * PeerTable::kMostNames; ++bits) {
+    std::string spelling;
+    for (size_t at = 0; at < 6; ++at) {
+      spelling += (bits >> at) % 2 == 0 ? 'a' : 'A';
+    }
+    send(spelling);
+    resolve("aaaaaa", {"198.18.0.2"});
+  }
+  send("call");
+  EXPECT_EQ(sent.back(), first);
+}
+
 }  // namespace
 }  // namespace refract::tunnel

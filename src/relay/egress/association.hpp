@@ -66,6 +66,13 @@ class Association final : private tunnel::PeerTable::Network {
   void look_up(const std::string& name) override;
   bool send_from(size_t socket, const Endpoint& to, ByteView payload) override;
   void close_socket(size_t socket) override;
+  ServersInUse::Use use_server(const std::string& spelling, const IpAddress& server) override {
+    return egress_.servers().use(claim_.tunnel(), spelling, server);
+  }
+  [[nodiscard]] uint64_t seniority(const std::string& spelling,
+                                   const IpAddress& server) const override {
+    return egress_.servers().seniority(claim_.tunnel(), spelling, server);
+  }
   DatagramSocket* open_socket(size_t socket, const IpAddress& peer);
   void count_sockets();
 

@@ -1,5 +1,7 @@
 #include "relay/egress/dialer.hpp"
 
+#include <absl/strings/ascii.h>
+
 namespace refract::relay {
 namespace {
 
@@ -20,7 +22,8 @@ Dialer::Dialer(Egress& egress, const EgressPolicy& policy, SpareSockets::Claim& 
 
 void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   port_ = port;
-  host_ = host;
+  spelling_ = host;
+  host_ = absl::AsciiStrToLower(spelling_);
   began_ = now;
   order_ = {egress_.failures().contains(site(), now) ? Way::kIpv6 : Way::kIpv4, port};
   if (!policy_.permits_port(port)) {
@@ -99,6 +102,7 @@ Dialer::State Dialer::advance(Instant now) {
 }
 
 void Dialer::note_winner(const Attempt& winner, Instant now) {
+  server_ = egress_.servers().use(claim_.tunnel(), spelling_, winner.address);
   RecentFailures& failures = egress_.failures();
   for (const Attempt* earlier = attempts_.data(); earlier != &winner; ++earlier) {
     failures.note(Endpoint{earlier->address, port_}, now);
@@ -161,6 +165,7 @@ void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
   if (chosen_.empty()) {
     finish(addresses.empty() ? State::kUnknownName : State::kForbidden);
   } else {
+    std::ranges::stable_sort(chosen_, std::greater(), std::bind_front(&Dialer::seniority, this));
     order_ = {order_.first_way(), port_};
     order_.add(chosen_, egress_.failures(), now);
     way_ = std::ranges::any_of(chosen_, &IpAddress::is_v4) ? Way::kIpv4 : Way::kIpv6;
@@ -230,7 +235,9 @@ bool Dialer::start(const IpAddress& address, Instant now) {
 
 // With nothing left to try, when to give up.
 Instant Dialer::next_start() const {
-  const Instant soonest = last_started_ + (claim_.may_grow() ? kAttemptDelay : kFairChance);
+  const bool hurries =
+      claim_.may_grow() && (attempts_.empty() || seniority(attempts_.back().address) == 0);
+  const Instant soonest = last_started_ + (hurries ? kAttemptDelay : kFairChance);
   return order_.has_first()       ? soonest
          : order_.has_other()     ? std::max(soonest, other_family_at_)
          : late_ipv6_.is_possible ? other_family_at_

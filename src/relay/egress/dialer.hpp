@@ -18,7 +18,8 @@ namespace refract::relay {
 //
 // A site sees another address of ours in the other family, and may tie a login to the first. So
 // unlike in that RFC, the other family waits out one lost SYN. IPv4 is first, unless it has lately
-// failed for this host and port.
+// failed for this host and port. Within a family, a server that the tunnel is using for this name
+// is first, and the others wait out one lost SYN too.
 class Dialer final : private Lookup::Listener, private Timed {
  public:
   enum class State : uint8_t {
@@ -49,6 +50,8 @@ class Dialer final : private Lookup::Listener, private Timed {
   void connect_again(Instant now);
   // In kOpen.
   std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
+  // To be kept for as long as that socket.
+  ServersInUse::Use take_server() { return std::move(server_); }
 
   [[nodiscard]] State state() const { return state_; }
   // An attempt could not start, though it had a route and a descriptor.
@@ -104,6 +107,9 @@ class Dialer final : private Lookup::Listener, private Timed {
   void try_next(Instant now);
   bool start(const IpAddress& address, Instant now);
   [[nodiscard]] Instant next_start() const;
+  [[nodiscard]] uint64_t seniority(const IpAddress& server) const {
+    return egress_.servers().seniority(claim_.tunnel(), spelling_, server);
+  }
   void note_winner(const Attempt& winner, Instant now);
   // Under this key it is remembered that only IPv6 has answered.
   [[nodiscard]] std::pair<std::string_view, uint16_t> site() const { return {host_, port_}; }
@@ -121,6 +127,8 @@ class Dialer final : private Lookup::Listener, private Timed {
   bool was_refused_in_own_way_ = false;
   Way way_ = Way::kIpv4;
   uint16_t port_ = 0;
+  std::string spelling_;
+  // In small letters.
   std::string host_;
   Instant began_;
   Instant asked_at_ = Instant::min();
@@ -138,6 +146,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   // What to report if no attempt succeeds: the first address's fate, or any refusal.
   std::optional<State> failure_;
   std::unique_ptr<Socket> socket_;
+  ServersInUse::Use server_;
 };
 
 }  // namespace refract::relay

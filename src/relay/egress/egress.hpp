@@ -10,6 +10,7 @@
 
 #include "relay/egress/leases.hpp"
 #include "relay/egress/recent_failures.hpp"
+#include "relay/egress/servers_in_use.hpp"
 #include "relay/egress/spare_sockets.hpp"
 #include "tunnel/connection.hpp"
 #include "tunnel/exit_key.hpp"
@@ -112,11 +113,13 @@ class Egress {
   SpareSockets& spare_sockets() { return spare_sockets_; }
   RecentFailures& failures() { return failures_; }
   Leases& leases() { return leases_; }
+  ServersInUse& servers() { return servers_; }
 
  private:
   SpareSockets spare_sockets_;
   RecentFailures failures_;
   Leases leases_;
+  ServersInUse servers_;
 };
 
 }  // namespace refract::relay

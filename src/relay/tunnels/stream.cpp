@@ -151,6 +151,7 @@ void Stream::dial(Instant now) {
   const Dialer::State state = context_.uplink.advance(*dialer_, session_.started(), now);
   if (state == Dialer::State::kOpen) {
     socket_ = dialer_->take_socket();
+    server_ = dialer_->take_server();
     family_ = dialer_->way();
     dialer_.reset();
     confirm(now);

@@ -60,6 +60,7 @@ class Stream final : private Socket::Listener, private Timed {
   // First neither, then the one, then the other.
   std::unique_ptr<Dialer> dialer_;
   std::unique_ptr<Socket> socket_;
+  ServersInUse::Use server_;
   std::unique_ptr<DatagramPump> pump_;
   tunnel::StreamEnd end_;
   Instant next_trickle_ = kNever;
