@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -28,6 +30,24 @@ TEST(Saver, WritesTheNewestOfEachNameOnceTheDiskHasRoom) {
     saver.save("note", writing("note"));
   }
   EXPECT_THAT(written, testing::ElementsAre("new bundle", "note"));
+}
+
+TEST(Saver, OnlyTheNewestOfEachNameWaitsForASlowDisk) {
+  std::vector<std::string> written;
+  const auto writing = [&](const std::string& text) {
+    return [&, text] { written.push_back(text); };
+  };
+  std::promise<void> disk;
+  {
+    Saver saver;
+    saver.save("slow", [&] { disk.get_future().wait(); });
+    saver.save_last("bundle", writing("bundle 1"));
+    saver.save("note", writing("note 1"));
+    saver.save_last("bundle", writing("bundle 2"));
+    saver.save("note", writing("note 2"));
+    disk.set_value();
+  }
+  EXPECT_THAT(written, testing::ElementsAre("note 2", "bundle 2"));
 }
 
 }  // namespace
