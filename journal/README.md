@@ -173,6 +173,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [The client's page: hidden on loopback, and no handler for links](decisions/local-page.md)
 - [A network with only NAT64](decisions/nat64.md)
 - [Needs as values, and one place that starts flows](decisions/needs.md)
+- [One made-up address is one server](decisions/one-address-one-server.md)
 - [One exit address for a sitting](decisions/one-exit-address.md)
 - [One forecast for all programs](decisions/one-forecast.md)
 - [Downloads keep within a NAT's ports, and cover spares a throttled uplink](decisions/own-line.md)

@@ -175,6 +175,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6121: relays that have never heard a dead warden leave no witness (open)](open/6121-no-witness-without-any-word.md)
 - [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
 - [Bug 6183: a decoy whose route begins to cross a tap is found late (open)](open/6183-a-newly-tapped-decoy-is-found-late.md)
+- [Bug 6240: a made-up address leads to several servers if its name lists others each time (open)](open/6240-a-name-that-lists-one-server-at-a-time.md)
 
 ## Fixed
 
@@ -985,6 +986,22 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5950: flows that died together got a good decoy shunned (fixed)](fixed/5950-lost-flows-shun-good-decoys.md)
 - [Bug 5951: lost acknowledgements halt a download (fixed)](fixed/5951-lost-acks-halt-a-download.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
+- [Bug 6020: a fixed UDP port stayed with a dead relay](fixed/6020-a-fixed-port-stayed-with-a-dead-relay.md)
+- [Bug 6021: a stop left the programs of a parent's device waiting](fixed/6021-a-stop-left-a-parents-programs-waiting.md)
+- [Bug 6022: a restart left the programs of a parent's device waiting](fixed/6022-a-restart-left-a-parents-programs-waiting.md)
+- [Bug 6023: a second lookup moved a running call to another server](fixed/6023-a-second-lookup-moved-a-call.md)
+- [Bug 6024: a three-minute outage reset idle direct streams](fixed/6024-an-outage-reset-idle-direct-streams.md)
+- [Bug 6025: a direct site with an IPv6 address got 4 s to answer](fixed/6025-a-dual-stack-direct-site-got-four-seconds.md)
+- [Bug 6026: a kill gave the daily cap back](fixed/6026-a-kill-gave-the-daily-cap-back.md)
+- [Bug 6027: on a slow disk the notes queued up, and a stop waited for all](fixed/6027-a-slow-disk-held-the-stop.md)
+- [Bug 6028: on a slow disk one lookup stopped the whole client](fixed/6028-a-slow-disk-stopped-the-device.md)
+- [Bug 6029: a client that ended with its device told no relay](fixed/6029-a-removed-device-told-no-relay.md)
+- [Bug 6030: children inherited the library's descriptors](fixed/6030-children-inherited-the-librarys-descriptors.md)
+- [Bug 6031: behind a local DNS service, a direct name with no dot was not found](fixed/6031-a-short-direct-name-failed-behind-a-dns-service.md)
+- [Bug 6032: with a private TMPDIR, `refract-device up` started no client](fixed/6032-a-private-tmpdir-failed-up.md)
+- [Bug 6033: a paused client lost the device's streams](fixed/6033-a-paused-client-lost-the-devices-streams.md)
+- [Bug 6034: the device forgot a UDP socket after 150 s](fixed/6034-the-device-forgot-a-udp-socket-early.md)
+- [Bug 6035: one made-up address led to several servers](fixed/6035-one-made-up-address-led-to-several-servers.md)
 - [Bug 6040: `key rotate` made a key that a thief already had](fixed/6040-rotation-reused-a-stolen-key.md)
 - [Bug 6042: the consent of a site that was listed by hand did not end if that survey failed](fixed/6042-consent-of-a-hand-listed-site.md)
 - [Bug 6043: `decoy add-batch` listed POSTs for a site with no consent](fixed/6043-batch-brought-posts-back.md)
@@ -1005,3 +1022,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6201: a stop dropped a closed program's upload in silence (fixed in a terminal)](fixed/6201-a-stop-dropped-a-closed-programs-upload.md)
 - [Bug 6230: a farewell that went to a missing address family waited for seconds](fixed/6230-a-farewell-went-to-a-missing-family.md)
 - [Bug 6231: a long stall on the way made the check measure a false pace](fixed/6231-a-long-stall-gave-a-false-pace.md)
+- [Bug 6241: a dangling link among the profiles stopped the start](fixed/6241-a-dangling-profile-stopped-the-start.md)

@@ -1,5 +1,7 @@
 # One made-up address is one server
 
+Subject: The client and the tunnel
+
 **Problem.** A program expects one server at one address. Behind the device, each socket had its own lookup at the relay, and 8 of 16 reached a name's other server (bug 6035).
 
 Only the last option was built. The others lost on paper.

@@ -21,4 +21,6 @@ A relay from before this change takes the spelling for a second name. That reach
 
 **Limits.** One socket that uses an old and a new address of one name in turn draws a lookup at each change, and both lead to the same server. A program that asks every second fills the device's table of 65,536 addresses in 18 hours, so an address that nobody has used for so long is forgotten.
 
+Later each spelling got its own addresses (bug 6023), and TCP streams were spelled too ([one address, one server](one-address-one-server.md)).
+
 **Tests.** `DeviceTest.ANameThatIsLookedUpAgain*` and `PeerTableTest.ANewSpelling*`.

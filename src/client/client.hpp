@@ -88,6 +88,9 @@ class Client : private Flow::Listener {
   // socket, with any number of peers, and ends as streams do. A few may be sent before kReady.
   std::optional<DatagramRefusal> send_datagram(StreamId id, const tunnel::Destination& peer,
                                                ByteView payload, Instant now);
+  [[nodiscard]] bool are_apart(StreamId one, StreamId other) const {
+    return streams_.are_apart(one, other);
+  }
   // Drain it on kReadable. An answer's peer is named as it was in send_datagram().
   std::optional<tunnel::Datagram> poll_datagram(StreamId id) { return streams_.poll_datagram(id); }
 

@@ -15,6 +15,10 @@ Connections::Connections(Host& host, uint16_t listener, size_t most)
     : host_(host), listener_{address_from(kOwn), listener}, most_(most) {}
 
 bool Connections::handle_segment(const tcp::Segment& segment, Instant now) {
+  if (has_left_) {
+    reset(segment);
+    return false;
+  }
   if (segment.source == listener_) {
     to_program(segment, now);
     return false;
@@ -38,8 +42,8 @@ bool Connections::handle_segment(const tcp::Segment& segment, Instant now) {
   // A program that has given up answers the SYN-ACK with a reset.
   if (state < State::kConnected && (is_new || segment.has(tcp::kRst))) {
     forget(port);
-  } else if (state == State::kShakingHands && segment.has(tcp::kAck)) {
-    state = State::kConnected;
+  } else if (!is_new && state != State::kDialling && segment.has(tcp::kAck)) {
+    state = std::max(state, State::kConnected);
     entries_.at(port).expected = segment.ack;
   }
   return is_new;
@@ -130,6 +134,20 @@ void Connections::release(uint16_t peer_port, Instant now) {
   --open_;
 }
 
+// A program that has had more since its last ACK answers with a new one.
+void Connections::take_leave() {
+  has_left_ = true;
+  for (const auto& [ends, port] : by_ends_) {
+    abort(entries_.at(port));
+  }
+}
+
+void Connections::challenge(const Ends& ends) {
+  if (!by_ends_.contains(ends) && ends.program != listener_) {
+    host_.write(to_packet(tcp::Segment{{.flags = tcp::kSyn}, ends.target, ends.program}));
+  }
+}
+
 void Connections::expire(Instant now) {
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto& [port, entry] = *next++;
@@ -145,7 +163,7 @@ void Connections::expire(Instant now) {
 // A program that has shaken hands heeds only a reset with the very number that it expects.
 void Connections::abort(const Entry& entry) {
   tcp::Segment last = entry.syn;
-  if (entry.state == State::kConnected) {
+  if (entry.state >= State::kConnected) {
     last.flags = tcp::kAck;
     last.ack = entry.expected;
   }

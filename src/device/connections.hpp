@@ -45,6 +45,14 @@ class Connections {
   std::optional<Accepted> accept(const Endpoint& peer);
   void release(uint16_t peer_port, Instant now);
 
+  // Resets every program now, and whatever any sends later.
+  void take_leave();
+  [[nodiscard]] bool has_left() const { return has_left_; }
+  // For a program's socket that may be from before this run. If so it gets a SYN, which it answers
+  // with an ACK (RFC 5961). That draws a reset with the right number, as any stranger's segment
+  // does.
+  void challenge(const Ends& ends);
+
   void expire(Instant now);
   [[nodiscard]] bool empty() const { return entries_.empty(); }
 
@@ -56,7 +64,7 @@ class Connections {
     tcp::Segment syn;
     Instant expires;
     std::optional<StreamId> stream;
-    // What the program expects next, from kConnected until the listener has accepted.
+    // What the program expects next, as its last segment said.
     tcp::Seq expected{};
 
     [[nodiscard]] Ends ends() const { return {syn.source, syn.destination}; }
@@ -76,6 +84,7 @@ class Connections {
   size_t most_;
   // Those not in kClosed.
   size_t open_ = 0;
+  bool has_left_ = false;
   uint16_t last_port_ = 0;
   std::map<uint16_t, Entry> entries_;
   // The newest connection between each pair of ends.

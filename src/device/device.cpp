@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kPauseAfterLoss = 900ms;
+constexpr Duration kLongestUnanswered = 10s;
+// An outage that ends lets the trial through, and the peer's answer too.
+constexpr Duration kLastChance = 2s;
+constexpr ptrdiff_t kMostTrials = 4;
 // Of one association. A relay keeps no more peers.
 constexpr size_t kMostPeers = 256;
 
@@ -38,7 +42,7 @@ void Device::handle_packet(ByteView packet, Instant now) {
       handle_syn(*segment, now);
     }
   } else if (const auto datagram = UdpPacket::parse(packet)) {
-    if (is_between_hosts(*datagram) && !carry(*datagram, now)) {
+    if (is_between_hosts(*datagram) && !connections_.has_left() && !carry(*datagram, now)) {
       host_.write(unreachable(Unreachable::kPort, datagram->source.address,
                               datagram->destination.address, packet));
     }
@@ -74,6 +78,7 @@ bool Device::carry(const UdpPacket& datagram, Instant now) {
   }
   Association& association = association_for(datagram.source);
   if (association.stream) {
+    seek_better_relay(association, now);
     association.expires = now + kAssociationLife;
     if (const IpAddress& address = datagram.destination.address; is_made_up(address)) {
       peer->host = names_.spelling_for_datagram(address);
@@ -105,7 +110,42 @@ Device::Association& Device::association_for(const Endpoint& program) {
   return associations_.back();
 }
 
-void Device::close(const Association& association) {
+void Device::seek_better_relay(Association& association, Instant now) {
+  if (now >= association.doubted_at && association.may_move) {
+    std::swap(association.stream, association.trial);
+    end_trial(association);
+  }
+  association.doubted_at = std::min(
+      association.doubted_at, now + (association.may_move ? kLastChance : kLongestUnanswered));
+  const auto has_trial = [](const Association& each) { return each.trial.has_value(); };
+  if (now >= association.doubted_at && !association.trial &&
+      std::ranges::count_if(associations_, has_trial) < kMostTrials) {
+    association.trial = host_.open(tunnel::Destination::association());
+  }
+}
+
+void Device::end_trial(Association& association) {
+  if (const auto trial = std::exchange(association.trial, std::nullopt)) {
+    host_.close(*trial);
+  }
+  association.doubted_at = kNever;
+  association.may_move = false;
+}
+
+void Device::handle_ready(StreamId id, Instant now) {
+  const auto found = std::ranges::find(associations_, std::optional(id), &Association::trial);
+  if (found == associations_.end()) {
+    connections_.handle_ready(id, now);
+  } else if (found->stream && host_.are_apart(*found->stream, id)) {
+    found->doubted_at = kNever;
+    found->may_move = true;
+  } else {
+    end_trial(*found);
+  }
+}
+
+void Device::close(Association& association) {
+  end_trial(association);
   if (association.stream) {
     host_.close(*association.stream);
   }
@@ -122,6 +162,11 @@ std::optional<tunnel::Destination> Device::destination_at(const Endpoint& target
 }
 
 void Device::handle_ending(StreamId id, tunnel::Ending ending, Instant now) {
+  if (const auto tried = std::ranges::find(associations_, std::optional(id), &Association::trial);
+      tried != associations_.end()) {
+    end_trial(*tried);
+    return;
+  }
   const auto found = std::ranges::find(associations_, std::optional(id), &Association::stream);
   if (found == associations_.end()) {
     connections_.handle_failure(id, ending);
@@ -144,18 +189,19 @@ void Device::handle_datagram(StreamId id, const tunnel::Destination& peer, ByteV
       named != found->sent_to.end() ? named->second.address : IpAddress::parse(peer.host);
   if (from && from->is_v4() == found->program.address.is_v4()) {
     found->expires = now + kAssociationLife;
+    end_trial(*found);
     host_.write(UdpPacket{{*from, peer.port}, found->program, payload}.encode());
   }
 }
 
 void Device::handle_timer(Instant now) {
   connections_.expire(now);
-  std::erase_if(associations_, [&](const Association& association) {
+  for (Association& association : associations_) {
     if (association.expires <= now) {
       close(association);
     }
-    return association.expires <= now;
-  });
+  }
+  std::erase_if(associations_, [&](const Association& each) { return each.expires <= now; });
   next_sweep_ = connections_.empty() && associations_.empty() ? kNever : now + kSweepInterval;
   for (const Association& association : associations_) {
     next_sweep_ = std::min(next_sweep_, association.expires);

@@ -24,7 +24,7 @@ class Names {
   static constexpr size_t kMost = 65536;
   // For how long a program may take an answer to be current.
   static constexpr Duration kTimeToLive = 1s;
-  static constexpr uint32_t kReservedAtOnce = 1024;
+  static constexpr uint32_t kReservedAtOnce = 512;
   // Stores the `first` of the next run, and returns whether that is safely done.
   using Reserve = std::function<bool(uint32_t)>;
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 namespace refract::device {
 namespace {
@@ -41,15 +42,27 @@ SearchList::SearchList(std::string_view settings, std::string_view machine) {
       domains_.push_back(*domain);
     }
   }
-  std::ranges::sort(domains_, std::greater(), &std::string::size);
+}
+
+std::vector<std::string> SearchList::forms_of(const std::string& name) const {
+  std::vector<std::string> forms;
+  for (const std::string& domain : domains_) {
+    if (const auto form = plain_name(fmt::format("{}.{}", name, domain));
+        form && name.find('.') == std::string::npos) {
+      forms.push_back(*form);
+    }
+  }
+  forms.push_back(plain_name(name).value_or(""));
+  return forms;
 }
 
 std::optional<std::string> SearchList::meant_by(const std::string& name,
                                                 const DirectRules& rules) const {
   // The longest decides, since the network could make one domain look like another twice over.
-  const auto domain = std::ranges::find_if(
-      domains_, [&](const std::string& each) { return name.ends_with("." + each); });
-  if (domain == domains_.end()) {
+  const auto domain = std::ranges::max_element(domains_, {}, [&](const std::string& each) {
+    return name.ends_with("." + each) ? each.size() : 0;
+  });
+  if (domain == domains_.end() || !name.ends_with("." + *domain)) {
     return name;
   }
   std::string rest = name.substr(0, name.size() - domain->size() - 1);

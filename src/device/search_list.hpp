@@ -19,6 +19,8 @@ class SearchList {
   // What a program meant, whose resolver asks for this plain_name(). Nothing if it is a guess.
   [[nodiscard]] std::optional<std::string> meant_by(const std::string& name,
                                                     const DirectRules& rules) const;
+  // What the resolver asks for, in turn, until one exists. Only a name with no dot has several.
+  [[nodiscard]] std::vector<std::string> forms_of(const std::string& name) const;
 
  private:
   std::vector<std::string> domains_;

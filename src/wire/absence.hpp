@@ -17,6 +17,9 @@ static_assert(kRelayGone > kLongestAbsence);
 // Silence is no evidence of a crash: a censor, a sleeping laptop, a cut tap and a full relay all
 // cause it. So a confirmed stream outlives this much of it, as one of TCP's does.
 inline constexpr Duration kLongestOutage = 15min;
+// Silence may be our own uplink's, so a stream outlasts as long an outage as any. Afterwards the
+// kernel's next try may be two minutes away.
+inline constexpr Duration kLongestSilenceOfADestination = kLongestOutage + 2min + 10s;
 // A client with streams asks for its relay at least this often, whatever that costs.
 inline constexpr Duration kLongestDeafness = 10s;
 // A relay that its client has not heard for so long resets the destinations.

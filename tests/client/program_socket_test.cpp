@@ -1,6 +1,7 @@
 #include "io/client/program_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
@@ -8,6 +9,8 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/read.hpp>
 #include <thread>
+
+#include "io/system/os.hpp"
 
 namespace refract::io {
 namespace {
@@ -48,6 +51,30 @@ TEST_F(ProgramSocketTest, ProbesASilentPeerTwiceWithinAMinute) {
     return value;
   };
   EXPECT_LT(seconds(TCP_KEEPIDLE) + seconds(TCP_KEEPINTVL), 60);
+}
+
+TEST_F(ProgramSocketTest, SendsNothingBehindUnansweredProbes) {
+  ProgramSocket ours(accepted.native_handle());
+  ours.outlast_outages();
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  ASSERT_EQ(
+      setsockopt(program.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  const int one = 1;
+  for (const int option : {TCP_KEEPINTVL, TCP_KEEPIDLE}) {
+    setsockopt(accepted.native_handle(), IPPROTO_TCP, option, &one, sizeof one);
+  }
+  const auto await = [](const auto& condition) {
+    for (int look = 0; look < 6000 && !condition(); ++look) {
+      std::this_thread::sleep_for(10ms);
+    }
+  };
+  await([&] { return os::unanswered_probes(accepted.native_handle()) > 1; });
+  ours.refresh();
+  EXPECT_EQ(ours.write(Bytes(10)), 0);
+  setsockopt(program.native_handle(), SOL_SOCKET, SO_DETACH_FILTER, &one, sizeof one);
+  await([&] { return os::unanswered_probes(accepted.native_handle()) == 0; });
+  EXPECT_EQ(ours.write(Bytes(10)), 10);
 }
 
 TEST_F(ProgramSocketTest, SeesAFinThatWaitsBehindItsProgramsBytes) {

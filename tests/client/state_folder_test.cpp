@@ -240,6 +240,20 @@ TEST_F(StateFolderTest, ProfilesLastAsLongAsTheirListing) {
   EXPECT_THAT(state_.find_profiles(first.decoys), IsEmpty());
 }
 
+TEST_F(StateFolderTest, AProfileThatLeadsNowhereStopsNoStart) {
+  config::Bundle first = admitting(bundle(5))();
+  first.decoys = {first.decoys[0], first.decoys[0]};
+  first.decoys[1].profile = {2};
+  for (const auto& decoy : first.decoys) {
+    state_.save_profile(decoy, as_bytes("visits"));
+  }
+  const std::vector<Path> profiles = state_.find_profiles(first.decoys);
+  ASSERT_EQ(profiles.size(), 2);
+  std::filesystem::remove(profiles[0]);
+  std::filesystem::create_symlink("nowhere", profiles[0]);
+  EXPECT_THAT(state_.find_profiles(first.decoys), testing::Contains(profiles[1]));
+}
+
 TEST_F(StateFolderTest, TheDaysBytesCountAcrossRunsAndEndAtMidnight) {
   const auto resumed = [&] { return Spending(state_.read(StateFolder::Note::kSpent), 1000); };
   Spending first = resumed();
@@ -317,6 +331,17 @@ TEST(Spending, TodaysCountOutlastsARestartOnTheSecondWrongDate) {
   restarted.update("2027-01-20", 0);
   restarted.update("2027-02-10", 0);
   EXPECT_EQ(restarted.allowance(), 0);
+}
+
+TEST(Spending, UnderACapItIsStoredAtEachMegabyteAndAtTheCap) {
+  Spending spending("2027-01-31 500000", 2'000'000);
+  for (const auto& [spent, next] :
+       {std::pair{0, 1'000'000}, {1'000'000, 1'500'000}, {1'500'000, 2'500'000}}) {
+    spending.update("2027-01-31", spent);
+    EXPECT_EQ(spending.next_to_store(), next);
+  }
+  spending.set_cap(std::nullopt);
+  EXPECT_EQ(spending.next_to_store(), UINT64_MAX);
 }
 
 TEST(Spending, StoresNoEarlierDayWithoutACap) {

@@ -33,6 +33,9 @@ struct Bench : Host {
     sent.emplace_back(id, peer.host);
   }
   void close(StreamId id) override { invariant(streams.erase(id) == 1, "closed twice"); }
+  bool are_apart(StreamId one, StreamId other) override {
+    return (one < first_elsewhere) != (other < first_elsewhere);
+  }
   bool note_query(ByteView query, const IpAddress&, const IpAddress&) override {
     asked = asked_name(query);
     return asked == "own.example";
@@ -50,6 +53,8 @@ struct Bench : Host {
   std::vector<std::pair<StreamId, std::string>> sent;
   std::optional<std::string> asked;
   StreamId last = 0;
+  // Streams from this one on get another tunnel.
+  StreamId first_elsewhere = 3;
   Instant now;
   const Endpoint listener{address_from(kOwn), 7000};
   DirectRules rules;

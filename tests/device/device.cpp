@@ -185,9 +185,9 @@ TEST_F(DeviceTest, ASocketHasOneAssociationAndHearsFromTheAddressItUsed) {
   const UdpPacket answer = UdpPacket::parse(written.at(0)).value();
   EXPECT_EQ(std::tuple(answer.source, answer.destination, as_text(answer.payload)),
             std::tuple(named, program, "yes"));
-  wait(100s);
+  wait(299s);
   EXPECT_THAT(streams, ElementsAre(testing::Key(1)));
-  wait(100s);
+  wait(2s);
   EXPECT_THAT(streams, IsEmpty());
 }
 
@@ -293,6 +293,61 @@ TEST_F(DeviceTest, ASweepDoesNotPutOffTheReplacementOfALostAssociation) {
   wait(1s);
   send_udp(site);
   EXPECT_EQ(sent.back().first, 2);
+}
+
+struct UnansweredPortTest : DeviceTest {
+  // Returns the stream of the last datagram. Each new stream is ready at once.
+  StreamId send_for(int seconds) {
+    for (; seconds > 0; --seconds, wait(1s)) {
+      const StreamId before = last;
+      send_udp(site);
+      if (last != before) {
+        device.handle_ready(last, now);
+      }
+    }
+    return sent.back().first;
+  }
+};
+
+TEST_F(UnansweredPortTest, ItMovesOnlyWhenNewStreamsGoElsewhere) {
+  EXPECT_EQ(send_for(20), 1);
+  EXPECT_THAT(streams, ElementsAre(testing::Key(1)));
+  EXPECT_EQ(send_for(40), 3);
+  EXPECT_THAT(streams, ElementsAre(testing::Key(3)));
+}
+
+TEST_F(UnansweredPortTest, ItStaysIfItsPeerAnswersAsTheOutageEnds) {
+  first_elsewhere = 2;
+  EXPECT_EQ(send_for(12), 1);
+  ASSERT_THAT(streams, SizeIs(2));
+  device.handle_datagram(1, {"192.0.2.7", site.port}, as_bytes("yes"), now);
+  EXPECT_EQ(send_for(9), 1);
+  EXPECT_THAT(streams, ElementsAre(testing::Key(1)));
+}
+
+TEST_F(DeviceTest, AStopResetsEachProgramAtTheNumberThatItExpects) {
+  const Endpoint peer = connect();
+  written.clear();
+  device.take_leave();
+  EXPECT_EQ(std::tuple(segment().destination, segment().flags, segment().seq.value),
+            std::tuple(program, kRst, 500U));
+  send(program, site, kAck, 101);
+  EXPECT_EQ(std::tuple(segment().destination, segment().flags), std::tuple(program, kRst));
+  device.release(peer.port, now);
+  send(program, site, kSyn, 900);
+  send_udp(site);
+  EXPECT_EQ(last, 1);
+}
+
+TEST_F(DeviceTest, ItChallengesOnlyASocketThatItDoesNotKnow) {
+  connect();
+  written.clear();
+  device.challenge({program, site});
+  EXPECT_THAT(written, IsEmpty());
+  ++program.port;
+  device.challenge({program, site});
+  EXPECT_EQ(std::tuple(segment().source, segment().destination, segment().flags),
+            std::tuple(site, program, kSyn));
 }
 
 }  // namespace

@@ -164,6 +164,14 @@ TEST(Dns, NoSearchListMakesANameDirect) {
   EXPECT_EQ(reached_by(bench, "bank.example.vn.vn"), "bank.example.vn");
 }
 
+TEST(Dns, ANameWithNoDotIsSoughtInEachSearchDomainInTurn) {
+  const SearchList search("search lan office.example\n", "machine");
+  using Forms = std::vector<std::string>;
+  EXPECT_EQ(search.forms_of("Printer"),
+            (Forms{"printer.lan", "printer.office.example", "printer"}));
+  EXPECT_EQ(search.forms_of("bank.example"), Forms{"bank.example"});
+}
+
 TEST(Dns, RefusesWhatIsMalformed) {
   Bench bench;
   Bytes query = query_for("a-bank.example");

@@ -56,3 +56,27 @@ def test_a_query_that_is_bound_to_its_link_is_answered():
             lab.output(host, "nft flush ruleset".split())
         wire.stop()
         assert run(["tcpdump", "-nr", wire.path, "port 53"]) == ""
+
+
+def test_a_direct_name_with_no_dot_is_found_behind_a_dns_service(monkeypatch):
+    dnsmasq = ["dnsmasq", "--keep-in-foreground", "--conf-file=/dev/null", "--pid-file",
+               "--no-resolv", "--no-hosts"]
+    with session.running("short-name", Options(taps=1, relays=1, clients=1)) as lab, \
+            device.folder() as home:
+        host, router = lab.plan.clients[0], lab.plan.censor.ipv4
+        device.remove_proxy(lab, host)
+        lab.spawn("censor", "dns", [*dnsmasq, "--local=/#/", f"--host-record=printer.lan,{router}"])
+        lab.spawn(host, "dns", [*dnsmasq, "--user=daemon", f"--server={router}",
+                                "--listen-address=127.0.0.1", "--bind-interfaces"])
+        (network.ETC / lab.namespace(host) / "resolv.conf").write_text(
+            "nameserver 127.0.0.1\nsearch office.example lan\n")
+        lab.wait_for(host, "dns", lambda: lab.run(host, ["getent", "ahostsv4", "printer"],
+                                                  capture_output=True).returncode == 0)
+        # As libpam-tmpdir leaves it, the client's account cannot enter root's.
+        (home / "private").mkdir(0o700)
+        monkeypatch.setenv("TMPDIR", str(home / "private"))
+        device.start(lab, host, home, "device", "--direct", "printer", "--direct", router)
+        with lab.inside("censor"):
+            printer = socket.create_server(("", 8000))
+        with printer:
+            assert lab.run(host, ["nc", "-zx", "127.0.0.1:1081", "printer", 8000]).returncode == 0

@@ -1,5 +1,6 @@
 """Sites that `--direct` keeps out of the tunnel. test_stream_ends.py has more of their endings."""
 
+import ctypes
 import fcntl
 import os
 import signal
@@ -7,7 +8,7 @@ import socket
 import struct
 import termios
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
@@ -41,7 +42,7 @@ def site(lab):
 def client(lab, state, *wrapper):
     lab.spawn("client0", "direct", [
         *wrapper, *fleet.client(lab), "--state", state / "state", "--listen", "%s:%d" % PROXY,
-        "--direct", "127.0.0.1", "--direct", "bank.example"])
+        "--direct", "127.0.0.0/30", "--direct", "bank.example"])
     try:
         lab.wait_for("client0", "direct", lambda: lab.listening("client0", PROXY[1]))
         yield
@@ -62,6 +63,23 @@ def status(program):
         while head.readline().strip():
             pass
     return code
+
+
+def probing_time(pid, peer):
+    """For how many seconds that process's socket would ask a silent peer."""
+    get_descriptor, process = 438, os.pidfd_open(pid)
+    try:
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with suppress(OSError):
+                if not os.readlink(f"/proc/{pid}/fd/{number}").startswith("socket"):
+                    continue
+                copy = ctypes.CDLL(None).syscall(get_descriptor, process, int(number), 0)
+                with socket.socket(fileno=copy) as each:
+                    if each.getpeername()[:len(peer)] == peer:
+                        return (each.getsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT)
+                                * each.getsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL))
+    finally:
+        os.close(process)
 
 
 def test_an_early_answer_hides_no_cut_upload(lab, site, tmp_path):
@@ -131,6 +149,27 @@ def test_a_refusal_outweighs_a_later_address_that_is_unreachable(lab, tmp_path):
         with program:
             program.sendall(b"\5\1\0\5\1\0\3\14bank.example\0\1")
             assert read(program)[0][3] == 5
+
+
+def test_a_slow_address_is_not_given_up_for_a_later_one(lab, site, tmp_path):
+    (tmp_path / "hosts").write_text("127.0.0.1 bank.example\n127.0.0.2 bank.example\n")
+    (tmp_path / "resolv.conf").write_text("")
+    lab.output("client0", ["nft", "table inet slow { chain in { type filter hook input priority 0;"
+                                  f" tcp dport {SITE[1]} drop; }}; }}"])
+    with client(lab, tmp_path, *own_files(tmp_path), "env", "RESOLV_MULTI=on"), \
+            ask(lab, b"CONNECT bank.example:8000 HTTP/1.1") as program:
+        try:
+            dialling = f"ss -Htn state syn-sent dport {SITE[1]}".split()
+            wait_until(lambda: "127.0.0.2:" in lab.output("client0", dialling), "the second dial")
+        finally:
+            lab.output("client0", ["nft", "delete table inet slow"])
+        assert status(program) == 200
+
+
+def test_a_silent_site_is_probed_for_longer_than_an_outage(lab, site, tmp_path):
+    with client(lab, tmp_path), ask(lab) as program, site.accept()[0]:
+        assert status(program) == 200
+        assert probing_time(lab.pid("client0", "direct"), SITE) > 15 * 60
 
 
 def test_a_silent_name_holds_up_neither_another_nor_a_stop(lab, site, tmp_path):

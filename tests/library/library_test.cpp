@@ -298,6 +298,21 @@ TEST_F(Library, NoSocketPassesToAChild) {
   close(stream);
 }
 
+TEST_F(Library, NorDoesTheFlowLog) {
+  const std::string log = testing::TempDir() + "flows-" + std::to_string(getpid());
+  settings_.flow_log = log.c_str();
+  ASSERT_TRUE(start()) << error_.message;
+  size_t found = 0;
+  for (const std::string& name : names_in("/proc/self/fd")) {
+    if (std::error_code gone; std::filesystem::equivalent("/proc/self/fd/" + name, log, gone)) {
+      ++found;
+      EXPECT_NE(fcntl(std::stoi(name), F_GETFD), 0);
+    }
+  }
+  EXPECT_EQ(found, 1);
+  std::filesystem::remove(log);
+}
+
 TEST_F(Library, AForkedChildKeepsNoResetNoPortAndNoLock) {
   settings_.listen = "127.0.0.1:1080";
   ASSERT_TRUE(start()) << error_.message;

@@ -46,6 +46,12 @@ class Streams {
   // As StreamEnd::advance(), for a stream that has a tunnel.
   std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
                                         tunnel::Connection& program, Instant now);
+  // Whether both are ready, and in different tunnels.
+  [[nodiscard]] bool are_apart(StreamId one, StreamId other) const {
+    const Stream &first = streams_.at(one), &second = streams_.at(other);
+    return first.ready && second.ready && !first.dials.empty() && !second.dials.empty() &&
+           !second.has_dial_in(first.dials[0].session.get());
+  }
   [[nodiscard]] bool owes_frames(StreamId id) const {
     return streams_.at(id).tunnel().owes_frames();
   }

@@ -24,8 +24,7 @@ DatagramPort::DatagramPort(Loop& loop, Socket& control, device::Entrance entranc
       program_(to_asio(from_asio(control.remote_endpoint())).address(), program_port),
       buffer_(tunnel::kLongestDatagram + kHeaderRoom),
       has_password_(has_password) {
-  socket_.open(program_.protocol());
-  os::keep_from_children(handle_of(socket_));
+  open_private(socket_, program_.protocol());
   socket_.bind({to_asio(endpoint_).address(), 0});
   socket_.non_blocking(true);
   endpoint_.port = socket_.local_endpoint().port();

@@ -1,10 +1,9 @@
 #include "io/client/device_service.hpp"
 
-#include <absl/strings/numbers.h>
-
 #include <asio/ip/host_name.hpp>
 
 #include "device/device.hpp"
+#include "io/client/address_count.hpp"
 #include "io/client/dns_connection.hpp"
 #include "io/client/embedder.hpp"
 #include "io/client/name_lookup.hpp"
@@ -20,43 +19,20 @@ namespace {
 using client::StreamId;
 
 constexpr Duration kAcceptRetry = 100ms;
-
-uint32_t first_address(const Path& file, crypto::Random& random) {
-  using device::kEndOfNames, device::kFirstForNames;
-  // Anywhere in the first half, in case a program outlived an earlier file.
-  uint32_t first = kFirstForNames + random() % ((kEndOfNames - kFirstForNames) / 2);
-  if (exists(file) && (!absl::SimpleAtoi(read_file(file), &first) || first < kFirstForNames ||
-                       first > kEndOfNames - device::Names::kReservedAtOnce)) {
-    throw Error(
-        "{} is damaged, or the addresses that it counts are used up. Delete it and restart the "
-        "machine, so that no program keeps an old address",
-        file.string());
-  }
-  return first;
-}
-
-bool reserve_addresses(const Path& file, uint32_t end) {
-  // Every count has ten digits, so it can be written over the last one, even on a full disk.
-  if (const std::unique_ptr<FILE, int (*)(FILE*)> old(std::fopen(file.string().c_str(), "r+b"),
-                                                      std::fclose);
-      old && std::fputs(std::to_string(end).c_str(), old.get()) >= 0 &&
-      std::fflush(old.get()) == 0 && os::seal(fileno(old.get()), true)) {
-    return true;
-  }
-  try {
-    write_file(file, std::to_string(end), Access::kPrivate);
-    return true;
-  } catch (const Error& error) {
-    log_warning("new names cannot be looked up: {}", error.what());
-    return false;
-  }
-}
+// A kernel answers only so many SYNs on open connections in a second.
+constexpr Duration kChallengeInterval = 1100ms;
+constexpr int kChallengeRounds = 5;
+// At a stop, the device is read until it has been quiet for so long, or that many times as long.
+constexpr Duration kLastQuiet = 20ms;
+constexpr int kMostLastLooks = 10;
 
 asio::ip::tcp::acceptor listen_on_device(asio::io_context& io) {
   const IpAddress own = device::address_from(device::kOwn);
   try {
-    asio::ip::tcp::acceptor acceptor(io, to_asio({own, 0}), false);
-    os::keep_from_children(handle_of(acceptor));
+    asio::ip::tcp::acceptor acceptor(io);
+    open_private(acceptor, asio::ip::tcp::v4());
+    acceptor.bind(to_asio({own, 0}));
+    acceptor.listen();
     return acceptor;
   } catch (const std::system_error& error) {
     throw Error("cannot listen on {}, which must be the TUN device's address: {}", own.to_string(),
@@ -74,7 +50,7 @@ asio::ip::address with_link(const IpAddress& server, const IpAddress& asker) {
   return address;
 }
 
-class DeviceService : private device::Host {
+class DeviceService final : public ServedDevice, private device::Host {
  public:
   DeviceService(asio::io_context& io, Loop& loop, const Path& count, crypto::Random& random,
                 DeviceSettings settings)
@@ -83,15 +59,21 @@ class DeviceService : private device::Host {
         acceptor_(listen_on_device(io)),
         accept_retry_(io),
         timer_(io),
-        names_(first_address(count, random), std::bind_front(reserve_addresses, count)),
+        rounds_(io),
+        last_look_(io),
+        count_(count, random),
+        names_(count_.first(), std::bind_front(&AddressCount::reserve, &count_)),
         core_(*this, names_, router().rules(), acceptor_.local_endpoint().port(),
               settings.most_connections),
         tun_(Tun::open(io, settings.descriptor,
-                       std::bind_front(&DeviceService::handle_packet, this), [&io] {
-                         log_info("the device has been removed");
-                         io.stop();
-                       })) {
+                       std::bind_front(&DeviceService::handle_packet, this), settings.removed)) {
     accept();
+    challenge(Tun::readers_through(device::address_from(device::kOwn)), kChallengeRounds);
+  }
+
+  void take_leave(std::function<void()> done) override {
+    core_.take_leave();
+    await_quiet(std::move(done), kMostLastLooks);
   }
 
  private:
@@ -106,7 +88,36 @@ class DeviceService : private device::Host {
 
   Router& router() { return loop_.router(); }
 
+  // Those that a killed client has left behind would wait for ever.
+  void challenge(std::vector<std::pair<Endpoint, Endpoint>> sockets, int rounds) {
+    for (const auto& [program, target] : sockets) {
+      core_.challenge({program, target});
+      tun_->make_room();
+    }
+    if (sockets.empty() || rounds == 1) {
+      return;
+    }
+    rounds_.expires_after(kChallengeInterval);
+    rounds_.async_wait([this, sockets = std::move(sockets), rounds](std::error_code cancelled) {
+      if (!cancelled) {
+        auto left = Tun::readers_through(device::address_from(device::kOwn));
+        std::erase_if(left,
+                      [&](const auto& each) { return std::ranges::count(sockets, each) == 0; });
+        challenge(std::move(left), rounds - 1);
+      }
+    });
+  }
+
+  void await_quiet(std::function<void()> done, int looks) {
+    has_had_packet_ = false;
+    last_look_.expires_after(kLastQuiet);
+    last_look_.async_wait([this, done = std::move(done), looks](std::error_code) {
+      has_had_packet_&& looks > 1 ? await_quiet(done, looks - 1) : done();
+    });
+  }
+
   void handle_packet(ByteView packet) {
+    has_had_packet_ = true;
     // One that throws is lost, and no more.
     static_cast<void>(completes([&] { core_.handle_packet(packet, now()); }));
     settle();
@@ -115,6 +126,10 @@ class DeviceService : private device::Host {
   void handle_event(StreamId id, client::Event::Kind kind) {
     if (kind == client::Event::Kind::kReady) {
       core_.handle_ready(id, now());
+    }
+    // The device may have had no use for it after all.
+    if (!loop_.has_owner(id)) {
+      return;
     }
     while (const auto datagram = router().poll_datagram(id)) {
       core_.handle_datagram(id, datagram->peer, datagram->payload, now());
@@ -145,20 +160,19 @@ class DeviceService : private device::Host {
   }
 
   void accept() {
-    acceptor_.async_accept(peer_, [this](std::error_code error, Socket socket) {
+    accept_private(acceptor_, [this](std::error_code error, Socket socket, const auto& peer) {
       if (error) {
         accept_retry_.expires_after(kAcceptRetry);
         accept_retry_.async_wait([this](std::error_code) { accept(); });
         return;
       }
-      serve(std::move(socket), from_asio(peer_));
+      serve(std::move(socket), from_asio(peer));
       accept();
       settle();
     });
   }
 
   void serve(Socket socket, const Endpoint& peer) {
-    os::keep_from_children(handle_of(socket));
     const auto accepted = core_.accept(peer);
     if (!accepted) {
       std::error_code ignored;
@@ -203,9 +217,14 @@ class DeviceService : private device::Host {
     loop_.release(id);
   }
 
+  bool are_apart(StreamId one, StreamId other) override {
+    return loop_.core().are_apart(one, other);
+  }
+
   bool note_query(ByteView query, const IpAddress& asker, const IpAddress& server) override {
     const auto name = device::asked_name(query);
-    return name && note_query_at_device(timer_.get_executor(), *name, with_link(server, asker));
+    return name && note_query_at_device(timer_.get_executor(), *name, with_link(server, asker),
+                                        search_list());
   }
 
   const device::SearchList& search_list() override {
@@ -220,10 +239,13 @@ class DeviceService : private device::Host {
   Loop& loop_;
   std::function<void()> in_demand_;
   asio::ip::tcp::acceptor acceptor_;
-  asio::ip::tcp::endpoint peer_;
   asio::steady_timer accept_retry_;
   asio::steady_timer timer_;
+  asio::steady_timer rounds_;
+  asio::steady_timer last_look_;
+  bool has_had_packet_ = false;
   Instant armed_ = kNever;
+  AddressCount count_;
   device::Names names_;
   device::SearchList search_list_;
   device::Device core_;
@@ -232,9 +254,10 @@ class DeviceService : private device::Host {
 
 }  // namespace
 
-std::shared_ptr<void> serve_device(asio::io_context& io, Loop& loop, const StateFolder& state,
-                                   crypto::Random& random, DeviceSettings settings) {
-  return std::make_shared<DeviceService>(io, loop, state.address_count(), random,
+std::unique_ptr<ServedDevice> serve_device(asio::io_context& io, Loop& loop,
+                                           const StateFolder& state, crypto::Random& random,
+                                           DeviceSettings settings) {
+  return std::make_unique<DeviceService>(io, loop, state.address_count(), random,
                                          std::move(settings));
 }
 

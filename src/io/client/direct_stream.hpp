@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "client/tunnels/streams.hpp"
 #include "io/client/descriptors.hpp"
 #include "io/client/direct_lookup.hpp"
@@ -17,9 +19,9 @@ class DirectStream : public ServedSocket {
 
   DirectStream(asio::io_context& io, Notify notify)
       : ServedSocket(asio::ip::tcp::socket(io)), dial_timer_(io), notify_(std::move(notify)) {}
-  // With no permit it fails.
+  // It needs a descriptor for each address that it tries at a time, and fails with none.
   void dial(const tunnel::Destination& site, const device::DirectRules& rules,
-            Descriptors::Permit permit);
+            Descriptors& descriptors);
   // In place of dial().
   void refuse(const tunnel::Destination& site, tunnel::Ending why);
 
@@ -36,7 +38,17 @@ class DirectStream : public ServedSocket {
   void close(tunnel::Ending ending);
 
  private:
-  void try_next(tunnel::Ending otherwise);
+  struct Attempt {
+    asio::ip::tcp::socket socket;
+    asio::steady_timer timeout;
+    Descriptors::Permit permit;
+  };
+
+  void try_next();
+  void start(const asio::ip::tcp::endpoint& address);
+  void handle_outcome(const std::shared_ptr<Attempt>& attempt, std::error_code error);
+  void stop_dialling();
+  void fail(tunnel::Ending why);
   void handle_news() override;
   void serve_site();
   void leave_site(tunnel::Ending ending);
@@ -44,8 +56,11 @@ class DirectStream : public ServedSocket {
   asio::steady_timer dial_timer_;
   // Null once it is closed.
   Notify notify_;
+  Descriptors* descriptors_ = nullptr;
+  // For the next attempt, and at last for the one that has connected.
   Descriptors::Permit permit_;
   Addresses untried_;
+  std::list<std::shared_ptr<Attempt>> attempts_;
   // The site's own word at one address outweighs silence at the others.
   bool was_refused_ = false;
   // Once it has connected.

@@ -10,6 +10,7 @@
 #include <functional>
 #include <mutex>
 
+#include "io/client/private_socket.hpp"
 #include "io/system/os.hpp"
 
 namespace refract::io {
@@ -76,13 +77,13 @@ void log_warning(fmt::format_string<Args...> format, Args&&... args) {
 template <typename AnySocket>
 [[nodiscard]] bool open_outward(AnySocket& socket,
                                 const typename AnySocket::protocol_type& protocol) {
-  std::error_code error;
-  socket.open(protocol, error);
-  if (error) {
+  try {
+    open_private(socket, protocol);
+  } catch (const std::system_error&) {
     return false;
   }
   const int handle = static_cast<int>(socket.native_handle());
-  os::keep_from_children(handle);
+  std::error_code error;
   if (const auto embedder = Embedder::current(); embedder && !embedder->protect(handle)) {
     socket.close(error);
   }

@@ -39,6 +39,10 @@ size_t Loop::unsent_uploads() const {
 }
 
 void Loop::settle() {
+  if (core_.spent() >= spending_mark_) {
+    spending_mark_ = UINT64_MAX;
+    std::exchange(at_spending_mark_, nullptr)();
+  }
   while (const auto event = core_.poll_event()) {
     dispatch(*event);
   }

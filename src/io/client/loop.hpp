@@ -43,10 +43,16 @@ class Loop {
     owners_[id] = std::move(owner);
   }
   void release(client::StreamId id) { owners_.erase(id); }
+  [[nodiscard]] bool has_owner(client::StreamId id) const { return owners_.contains(id); }
   [[nodiscard]] size_t unsent_uploads() const;
 
   // Every handler that has called the core ends with this.
   void settle();
+  // Once, in the first settle() at which the core has spent so much. It replaces the last.
+  void when_spent(uint64_t bytes, std::function<void()> call) {
+    spending_mark_ = bytes;
+    at_spending_mark_ = std::move(call);
+  }
   // The median of how late the timer fires.
   [[nodiscard]] Duration lateness() const { return lateness_; }
 
@@ -59,6 +65,8 @@ class Loop {
   Instant armed_ = kNever;
   Duration lateness_ = 40us;
   absl::btree_map<client::StreamId, std::shared_ptr<StreamOwner>> owners_;
+  uint64_t spending_mark_ = UINT64_MAX;
+  std::function<void()> at_spending_mark_;
   size_t long_requests_ = 0;
   Bytes scratch_ = Bytes(128 << 10);
 };

@@ -37,6 +37,17 @@ Answer resolve(const Question& question) {
   return error && error != asio::error::no_data ? std::nullopt : Answer(hosts);
 }
 
+// Only a denial lets the next form be tried, or a lost answer would lead to another host.
+Answer search_upstream(const Hosts& servers, const std::vector<std::string>& forms,
+                       bool only_ipv6) {
+  for (const std::string& form : forms) {
+    if (Answer answer = ask_upstream(servers, {form, only_ipv6}); !answer || !answer->empty()) {
+      return answer;
+    }
+  }
+  return Hosts();
+}
+
 // The resolver blocks and cannot be interrupted, so each name has a thread that nobody waits for.
 class Lookups : public asio::execution_context::service {
  public:
@@ -59,10 +70,12 @@ class Lookups : public asio::execution_context::service {
         [lookup, found = std::move(found)](std::error_code) { found(lookup->answer); });
   }
 
-  bool note(const std::string& name, const asio::ip::address& server) {
+  bool note(const std::string& name, const asio::ip::address& server,
+            const device::SearchList& search) {
+    search_ = search;
     bool is_ours = false;
     for (const auto& [question, lookup] : under_way_) {
-      if (device::plain_name(question.name) == name) {
+      if (std::ranges::count(search.forms_of(question.name), name) > 0) {
         Hosts& known = lookup->upstream;
         if (known.size() < kMostServers && std::ranges::count(known, server) == 0) {
           known.push_back(server);
@@ -90,11 +103,13 @@ class Lookups : public asio::execution_context::service {
 
   void start(const asio::any_io_executor& executor, const Question& question,
              const Hosts& servers) {
-    std::thread([this, executor, question, servers, door = door_, embedder = Embedder::current()] {
+    std::thread([this, executor, question, servers, forms = search_.forms_of(question.name),
+                 door = door_, embedder = Embedder::current()] {
       Embedder::adopt_thread(embedder);
       Answer answer;
       try {
-        answer = servers.empty() ? resolve(question) : ask_upstream(servers, question);
+        answer = servers.empty() ? resolve(question)
+                                 : search_upstream(servers, forms, question.only_ipv6);
       } catch (const std::system_error&) {
         answer = std::nullopt;
       }
@@ -128,6 +143,7 @@ class Lookups : public asio::execution_context::service {
   std::map<Question, std::shared_ptr<Lookup>> under_way_;
   // Those of the last lookup which was seen at the device, for answers from the service's cache.
   Hosts upstream_;
+  device::SearchList search_;
   std::shared_ptr<Door> door_ = std::make_shared<Door>();
 };
 
@@ -140,9 +156,9 @@ void look_up(const asio::any_io_executor& executor, const Question& question,
 }
 
 bool note_query_at_device(const asio::any_io_executor& executor, const std::string& plain_name,
-                          const asio::ip::address& server) {
+                          const asio::ip::address& server, const device::SearchList& search) {
   return asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
-      .note(plain_name, server);
+      .note(plain_name, server, search);
 }
 
 }  // namespace refract::io

@@ -3,6 +3,8 @@
 #include <asio/ip/tcp.hpp>
 #include <optional>
 
+#include "device/search_list.hpp"
+
 namespace refract::io {
 
 using Hosts = std::vector<asio::ip::address>;
@@ -28,6 +30,6 @@ void look_up(const asio::any_io_executor& executor, const Question& question,
 // up. A lookup that is seen there is repeated at each `server` that the service meant to ask.
 // Returns whether it is ours.
 bool note_query_at_device(const asio::any_io_executor& executor, const std::string& plain_name,
-                          const asio::ip::address& server);
+                          const asio::ip::address& server, const device::SearchList& search);
 
 }  // namespace refract::io

@@ -4,6 +4,7 @@
 
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::io {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kSipInterval = 90s;
 constexpr int kSip = 256 << 10;
 
 }  // namespace
+
+void ProgramSocket::outlast_outages() { os::probe_for(fd(), kLongestSilenceOfADestination); }
 
 void ProgramSocket::refresh() {
   note_events(os::readiness(fd()));
@@ -92,8 +95,17 @@ void ProgramSocket::close() {
   flush();
 }
 
+bool ProgramSocket::may_send() {
+  if (const Instant at = now(); at >= next_probe_count_) {
+    // One may be on its way, or lost by chance.
+    awaits_sign_of_life_ = !broken() && os::unanswered_probes(fd()) > 1;
+    next_probe_count_ = awaits_sign_of_life_ ? at : at + 1s;
+  }
+  return !awaits_sign_of_life_;
+}
+
 size_t ProgramSocket::send(ByteView data) {
-  const size_t sent = TcpStream::write(data);
+  const size_t sent = may_send() ? TcpStream::write(data) : 0;
   if (os::kResetDestroysInput && sent > 0) {
     next_count_ = now() + kFirstCount;
   }
@@ -104,7 +116,7 @@ void ProgramSocket::flush() {
   if (has_queue()) {
     queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(send(queue_)));
   }
-  if (finishing_ && !has_queue() && (!os::kFinHidesCount || undelivered() == 0)) {
+  if (finishing_ && !has_queue() && (!os::kFinHidesCount || undelivered() == 0) && may_send()) {
     finishing_ = false;
     TcpStream::finish();
   }

@@ -20,6 +20,10 @@ class ProgramSocket final : public TcpStream {
     other_end_ = {local, remote};
   }
 
+  // For one whose probes may be lost though its other side is well: a direct site's cross the
+  // network, and the device's pass through this process, which may be paused.
+  void outlast_outages();
+
   // Asks the kernel for news, and sends what waits.
   void refresh();
   // Has the kernel find out if the other side has vanished. `is_read` unless its bytes must wait.
@@ -32,6 +36,9 @@ class ProgramSocket final : public TcpStream {
   // Writes as much of a stream as there is room for.
   void drain(absl::FunctionRef<ByteView()> peek, absl::FunctionRef<void(size_t)> consume);
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
+  // Nothing is sent behind unanswered probes. Linux would count those against bytes that find no
+  // route, and give up within seconds. Only a new try can notice the answer.
+  [[nodiscard]] bool awaits_sign_of_life() const { return awaits_sign_of_life_; }
   // Its FIN waits for something that only refresh() can notice.
   [[nodiscard]] bool holds_fin() const { return finishing_ && !has_queue() && !broken(); }
   // When refresh() is next to ask whether its bytes have arrived.
@@ -49,6 +56,7 @@ class ProgramSocket final : public TcpStream {
   void close() override;
 
  private:
+  bool may_send();
   size_t send(ByteView data);
   void flush();
 
@@ -56,6 +64,8 @@ class ProgramSocket final : public TcpStream {
   std::optional<std::pair<Endpoint, Endpoint>> other_end_;
   bool finishing_ = false;
   bool closing_ = false;
+  bool awaits_sign_of_life_ = false;
+  Instant next_probe_count_{};
   std::chrono::seconds quiet_ = kQuietBeforeProbes;
   Instant next_rescue_{};
   // If backlog() is still the same by then, a little more is let in.

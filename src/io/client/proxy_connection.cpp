@@ -51,6 +51,7 @@ void ProxyConnection::take_over(client::StreamId stream, const Endpoint& program
   stream_ = stream;
   ready_ = true;
   program_.set_other_end(program, target);
+  program_.outlast_outages();
   loop_.adopt(stream, shared(this));
   turn();
 }

@@ -33,7 +33,7 @@ Router::Id Router::open(Entrance entrance, const tunnel::Destination& destinatio
   streams_[id] =
       std::make_shared<DirectStream>(io_, [this, id](Kind kind) { notify_({kind, id}); });
   if (is_admitted) {
-    streams_[id]->dial(destination, rules_, descriptors_.take());
+    streams_[id]->dial(destination, rules_, descriptors_);
   } else {
     streams_[id]->refuse(destination, Ending::kForbidden);
   }

@@ -22,10 +22,12 @@ void ServedSocket::await(ProgramSocket& connection, const Wants& wants) {
     connection.rescue_if_closed(now());
     wake_by(now() + kLookInterval);
   }
-  if (!connection.broken() && (wants.room || connection.has_queue())) {
+  if (connection.awaits_sign_of_life()) {
+    wake_by(now() + kLookInterval);
+  } else if (!connection.broken() && (wants.room || connection.has_queue())) {
     await(connection, asio::socket_base::wait_write, awaiting_room_);
   }
-  if (connection.holds_fin()) {
+  if (connection.holds_fin() && !connection.awaits_sign_of_life()) {
     wake_by(now() + kFinLookInterval);
   }
   wake_by(std::min(wants.look, connection.next_count()));

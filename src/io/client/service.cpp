@@ -1,9 +1,9 @@
 #include "io/client/service.hpp"
 
 #include <absl/container/btree_map.h>
+#include <unistd.h>
 
 #include <asio/post.hpp>
-#include <fstream>
 #include <list>
 #include <nlohmann/json.hpp>
 
@@ -111,6 +111,12 @@ class AsioService final : public Service, private client::Host {
     }
   }
 
+  ~AsioService() override {
+    if (flow_log_ >= 0) {
+      ::close(flow_log_);
+    }
+  }
+
   asio::io_context& io() override { return io_; }
 
   std::optional<Endpoint> open(const ClientSettings& settings) override {
@@ -131,7 +137,13 @@ class AsioService final : public Service, private client::Host {
     }
     if (settings.tun) {
       device_ = serve_device(io_, loop_, state_, random_,
-                             {*settings.tun, through_device_, [this] { notice_sleep(); }});
+                             {*settings.tun, through_device_, [this] { notice_sleep(); },
+                              [this] {
+                                if (stop_by_ == kNever) {
+                                  log_info("the device has been removed");
+                                }
+                                take_leave();
+                              }});
       log_info("serving the whole device");
     }
     if (!settings.listen) {
@@ -165,6 +177,9 @@ class AsioService final : public Service, private client::Host {
     }
     if (const size_t unsent = loop_.unsent_uploads(); unsent > 0) {
       log_warning("stopping with at least {} bytes unsent, of programs that have closed", unsent);
+    }
+    if (stop_by_ != kNever) {
+      return;
     }
     stop_by_ = now() + kLongestStop;
     core_.leave(now());
@@ -203,8 +218,8 @@ class AsioService final : public Service, private client::Host {
 
  private:
   void log_flows(const Path& path) {
-    flow_log_.open(path, std::ios::app);
-    if (!flow_log_) {
+    flow_log_ = os::open_to_append(path);
+    if (flow_log_ < 0) {
       throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
     }
   }
@@ -212,8 +227,7 @@ class AsioService final : public Service, private client::Host {
   Endpoint listen(const Endpoint& address, Entrance entrance) {
     asio::ip::tcp::acceptor& acceptor = listeners_.emplace_back(io_, entrance).acceptor;
     try {
-      acceptor.open(to_asio(address).protocol());
-      os::keep_from_children(handle_of(acceptor));
+      open_private(acceptor, to_asio(address).protocol());
       os::prepare_listener(handle_of(acceptor));
       acceptor.bind(to_asio(address));
       acceptor.listen();
@@ -245,7 +259,7 @@ class AsioService final : public Service, private client::Host {
         log_warning("{} connection(s) are cut, though what they have sent may still arrive",
                     core_.held_errors());
       }
-      io_.stop();
+      device_ ? device_->take_leave([this] { io_.stop(); }) : io_.stop();
       return;
     }
     stop_due_.expires_after(kStopInterval);
@@ -279,11 +293,17 @@ class AsioService final : public Service, private client::Host {
         state_.save(Note::kBundlePart, as_text(part));
       });
     }
+    note_spending();
+    report(core_.status());
+  }
+
+  // A kill forgets what is not stored, so under a cap that goes by bytes as well as by time.
+  void note_spending() {
     spending_.update(local_date(), core_.spent());
     if (std::exchange(saved_spending_, spending_.store()) != spending_.store()) {
       saver_.save("spent", [this, text = saved_spending_] { state_.save(Note::kSpent, text); });
     }
-    report(core_.status());
+    loop_.when_spent(spending_.next_to_store(), [this] { note_spending(); });
   }
 
   void report(Status status) {
@@ -308,14 +328,14 @@ class AsioService final : public Service, private client::Host {
   }
 
   void await_program(Listener& listener) {
-    listener.acceptor.async_accept([this, &listener](std::error_code error, Socket socket) {
+    accept_private(listener.acceptor, [this, &listener](std::error_code error, Socket socket,
+                                                        const auto& /*peer*/) {
       if (error) {
         // Out of descriptors, most likely. The connection waits in the kernel's queue.
         listener.retry.expires_after(kAcceptRetry);
         listener.retry.async_wait([this, &listener](std::error_code) { await_program(listener); });
         return;
       }
-      os::keep_from_children(handle_of(socket));
       notice_sleep();
       std::make_shared<ProxyConnection>(loop_, std::move(socket), password_,
                                         [permit = std::exchange(listener.permit, nullptr)] {})
@@ -348,8 +368,10 @@ class AsioService final : public Service, private client::Host {
   void close(client::SocketId id, bool reset, const client::FlowReport& report) override {
     const std::shared_ptr<DecoySocket> socket = sockets_.extract(id).mapped();
     socket->close(reset);
-    if (flow_log_.is_open() && socket->local()) {
-      flow_log_ << flow_line(*socket, report) << '\n' << std::flush;
+    if (flow_log_ >= 0 && socket->local()) {
+      const std::string line = flow_line(*socket, report).dump() + '\n';
+      // A full disk loses this line alone.
+      std::ignore = write(flow_log_, line.data(), line.size());
     }
   }
 
@@ -403,7 +425,7 @@ class AsioService final : public Service, private client::Host {
     log_info("received a newer bundle");
     // First, since only the notes have the sites and addresses that this bundle withdraws.
     take_notes();
-    saver_.save("bundle", [this, text = std::string(text)] { state_.save_refreshed(text); });
+    saver_.save_last("bundle", [this, text = std::string(text)] { state_.save_refreshed(text); });
   }
 
   void profile_received(const config::Bundle::Decoy& decoy, ByteView stored) override {
@@ -439,13 +461,13 @@ class AsioService final : public Service, private client::Host {
   asio::steady_timer uploads_due_{io_};
   Instant stop_by_ = kNever;
   absl::btree_map<client::SocketId, std::shared_ptr<DecoySocket>> sockets_;
-  std::ofstream flow_log_;
+  int flow_log_ = -1;
   Yardstick yardstick_;
   WaitProbe wait_probe_;
   bool goes_first_ = false;
   Duration clock_offset_ = clock_offset();
   SourceWatch source_watch_{io_};
-  std::shared_ptr<void> device_;
+  std::unique_ptr<ServedDevice> device_;
 };
 
 }  // namespace

@@ -62,6 +62,12 @@ uint64_t Spending::allowance() const {
   return cap_ && *cap_ < kHighestCap ? run_ + *cap_ - std::min(run_ + *cap_, today_) : UINT64_MAX;
 }
 
+uint64_t Spending::next_to_store() const {
+  constexpr uint64_t kMostUnstored = 1'000'000;
+  return !cap_ ? UINT64_MAX
+               : std::min(run_ + kMostUnstored, is_capped() ? UINT64_MAX : allowance());
+}
+
 std::string Spending::describe() const {
   return fmt::format(
       "spent {:.1f} MB today{}", static_cast<double>(today_) / 1e6,

@@ -21,6 +21,8 @@ class Spending {
   [[nodiscard]] uint64_t today() const { return today_; }
   // What this run may have spent in all before it must stop for the day.
   [[nodiscard]] uint64_t allowance() const;
+  // What it may have spent in all before the count is stored again.
+  [[nodiscard]] uint64_t next_to_store() const;
 
   [[nodiscard]] std::string describe() const;
   // A line with the date, the bytes, and any date that the clock was set back from. Other dates'

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <fstream>
 #include <set>
 #include <thread>
 
@@ -40,7 +39,12 @@ constexpr std::array kCommonNames{"decoys", "spent", kAddresses};
 // Also if it was cut short.
 bool has_clients_form(const Path& file, const Path& name) {
   std::string start(1024, '\0');
-  start.resize(std::ifstream(file, std::ios::binary).read(start.data(), start.size()).gcount());
+  ptrdiff_t size = 0;
+  if (const int open = os::open_to_read(file); open >= 0) {
+    size = ::read(open, start.data(), start.size());
+    close(open);
+  }
+  start.resize(std::max<ptrdiff_t>(size, 0));
   if (name == "decoys") {
     return start.empty() || start.front() == '\1';
   }
@@ -294,7 +298,8 @@ std::vector<Path> StateFolder::find_profiles(std::span<const config::Bundle::Dec
       std::filesystem::remove(file, ignored);
     }
   }
-  std::ranges::sort(profiles, std::greater(), [](const Path& path) { return file_size(path); });
+  std::ranges::sort(profiles, std::greater(),
+                    [&](const Path& path) { return file_size(path, ignored); });
   return profiles;
 }
 
@@ -324,7 +329,11 @@ void StateFolder::save(Note note, std::string_view content) const {
   } catch (const std::exception&) {
     if (note == Note::kSpent) {
       // Its few lines fit the block that the file has, even on a full disk.
-      std::fstream(latest_of(own), std::ios::in | std::ios::out) << fmt::format("{:512}", content);
+      if (const int file = os::open_to_overwrite(latest_of(own)); file >= 0) {
+        const std::string text = fmt::format("{:512}", content);
+        std::ignore = ::write(file, text.data(), text.size());
+        close(file);
+      }
     }
     write_file(spare_of(own), content, Access::kPrivate);
     throw;

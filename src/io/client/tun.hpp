@@ -22,6 +22,9 @@ class Tun {
                                    const std::function<void()>& removed);
   // The number of the link that has this IPv6 source of a packet. 0 unless exactly one is found.
   static uint32_t link_of(const IpAddress& source);
+  // The ends, local and remote, of the TCP sockets that may yet read from the device which has this
+  // address. None if the system does not say.
+  static std::vector<std::pair<Endpoint, Endpoint>> readers_through(const IpAddress& own);
 
   virtual ~Tun() = default;
   // A packet that the kernel does not take is lost.

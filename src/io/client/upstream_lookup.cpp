@@ -4,13 +4,13 @@
 #include <asio/ip/udp.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
-#include <fstream>
 #include <list>
 #include <random>
 #include <sstream>
 
 #include "device/dns.hpp"
 #include "io/client/embedder.hpp"
+#include "io/system/files.hpp"
 #include "wire/time.hpp"
 
 namespace refract::io {
@@ -87,7 +87,12 @@ bool is_made_up(const asio::ip::address& address) {
 
 Hosts name_servers_in(const char* file) {
   Hosts servers;
-  std::ifstream lines(file);
+  std::istringstream lines;
+  try {
+    lines.str(read_file(file));
+  } catch (const Error&) {
+    return servers;
+  }
   for (std::string line; std::getline(lines, line);) {
     std::string key;
     std::string value;

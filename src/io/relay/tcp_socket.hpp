@@ -7,10 +7,6 @@
 
 namespace refract::io {
 
-// Silence may be our own uplink's, so a stream outlasts as long an outage as any. Afterwards the
-// kernel's next try may be two minutes away.
-inline constexpr Duration kLongestSilenceOfADestination = kLongestOutage + 2min + 10s;
-
 struct TcpAttempt {
   // Null if the attempt could not start.
   std::unique_ptr<relay::Socket> socket;

@@ -19,6 +19,10 @@ namespace refract::io::os {
 // Files, by the C library's descriptors.
 
 int open_to_read(const std::filesystem::path& path);
+// One that exists, from its start.
+int open_to_overwrite(const std::filesystem::path& path);
+// Creates it if need be.
+int open_to_append(const std::filesystem::path& path);
 // Creates a new file, whose name is `name` with its final XXXXXX filled in.
 int create_unique(std::string& name);
 // Settles who may read the file, and waits until it is on the disk.
@@ -69,14 +73,16 @@ uint32_t readiness(int socket);
 // Forgets it, and returns it as a value of errno.
 int take_error(int socket);
 
-// A program that this process starts does not inherit it, and so cannot hold it open.
-void keep_from_children(int socket);
 // Before bind(). No other program can then listen on the port.
 void prepare_listener(int socket);
 // Makes it one that does not block or delay, and is reset when the process stops in any way.
 void prepare_stream(int socket);
 // Asks for a silent peer after `silence`, and gives it up two minutes later. With 0 it never asks.
 void keep_alive(int socket, std::chrono::seconds silence);
+// In place of those two minutes. At most 21.
+void probe_for(int socket, Duration patience);
+// How many in a row have had no answer, if the system counts them against bytes that follow.
+size_t unanswered_probes(int socket);
 // Return how many bytes have moved. EAGAIN says to wait, and EPIPE that a reset came behind a FIN.
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms);
 ptrdiff_t send(int socket, ByteView bytes);

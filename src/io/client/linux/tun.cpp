@@ -1,9 +1,14 @@
 #include "io/client/tun.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <ifaddrs.h>
 #include <linux/if_tun.h>
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
 #include <net/if.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -12,6 +17,9 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <cstring>
+#include <map>
+
+#include "device/addresses.hpp"
 
 namespace refract::io {
 namespace {
@@ -74,6 +82,61 @@ class LinuxTun : public Tun {
   Bytes spare_buffer_ = buffer_;
 };
 
+std::multimap<IpAddress, std::string> links_by_address() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) {
+    return {};
+  }
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> all(first, freeifaddrs);
+  std::multimap<IpAddress, std::string> links;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    const int family = each->ifa_addr != nullptr ? each->ifa_addr->sa_family : AF_UNSPEC;
+    if (family == AF_INET6) {
+      const auto* address = reinterpret_cast<const sockaddr_in6*>(each->ifa_addr);
+      links.emplace(IpAddress::from_bytes(address->sin6_addr.s6_addr), each->ifa_name);
+    } else if (family == AF_INET) {
+      const auto* address = reinterpret_cast<const sockaddr_in*>(each->ifa_addr);
+      links.emplace(device::address_from(ntohl(address->sin_addr.s_addr)), each->ifa_name);
+    }
+  }
+  return links;
+}
+
+// The ends of the TCP sockets that are connected and have had no FIN, by sock_diag(7).
+std::vector<std::pair<Endpoint, Endpoint>> reading_sockets(uint8_t family) {
+  const int kernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  if (kernel < 0) {
+    return {};
+  }
+  const absl::Cleanup closer = [&] { close(kernel); };
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } question{{.nlmsg_len = sizeof question,
+              .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+              .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+             {.sdiag_family = family,
+              .sdiag_protocol = IPPROTO_TCP,
+              .idiag_states = 1 << TCP_ESTABLISHED | 1 << TCP_FIN_WAIT1 | 1 << TCP_FIN_WAIT2}};
+  send(kernel, &question, sizeof question, MSG_DONTWAIT);
+  const auto endpoint = [&](const uint32_t* address, uint16_t port) {
+    const ByteView bytes(reinterpret_cast<const uint8_t*>(address), family == AF_INET ? 4 : 16);
+    return Endpoint{IpAddress::from_bytes(bytes), ntohs(port)};
+  };
+  std::vector<std::pair<Endpoint, Endpoint>> sockets;
+  alignas(nlmsghdr) ByteArray<32 << 10> room;
+  for (ssize_t size = 0; (size = recv(kernel, room.data(), room.size(), MSG_DONTWAIT)) > 0;) {
+    for (auto* header = reinterpret_cast<nlmsghdr*>(room.data());
+         NLMSG_OK(header, size) && header->nlmsg_type == SOCK_DIAG_BY_FAMILY;
+         header = NLMSG_NEXT(header, size)) {
+      const inet_diag_sockid& id = static_cast<const inet_diag_msg*>(NLMSG_DATA(header))->id;
+      sockets.emplace_back(endpoint(id.idiag_src, id.idiag_sport),
+                           endpoint(id.idiag_dst, id.idiag_dport));
+    }
+  }
+  return sockets;
+}
+
 }  // namespace
 
 int Tun::receive_descriptor(const Path& socket) {
@@ -133,20 +196,21 @@ std::unique_ptr<Tun> Tun::open(asio::io_context& io, int descriptor,
 }
 
 uint32_t Tun::link_of(const IpAddress& source) {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) {
-    return 0;
-  }
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> all(first, freeifaddrs);
-  std::vector<uint32_t> links;
-  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in6*>(each->ifa_addr);
-    if (address != nullptr && each->ifa_addr->sa_family == AF_INET6 &&
-        IpAddress::from_bytes(address->sin6_addr.s6_addr) == source) {
-      links.push_back(if_nametoindex(each->ifa_name));
-    }
-  }
-  return links.size() == 1 ? links[0] : 0;
+  const auto all = links_by_address();
+  return all.count(source) == 1 ? if_nametoindex(all.find(source)->second.c_str()) : 0;
+}
+
+std::vector<std::pair<Endpoint, Endpoint>> Tun::readers_through(const IpAddress& own) {
+  const auto all = links_by_address();
+  const auto device = all.find(own);
+  auto sockets = reading_sockets(AF_INET);
+  std::ranges::copy(reading_sockets(AF_INET6), std::back_inserter(sockets));
+  std::erase_if(sockets, [&](const auto& ends) {
+    const auto link = all.find(ends.first.address);
+    return device == all.end() || link == all.end() || link->second != device->second ||
+           all.contains(ends.second.address);
+  });
+  return sockets;
 }
 
 }  // namespace refract::io

@@ -11,6 +11,8 @@ int Tun::receive_descriptor(const Path&) { refuse(); }
 
 uint32_t Tun::link_of(const IpAddress&) { refuse(); }
 
+std::vector<std::pair<Endpoint, Endpoint>> Tun::readers_through(const IpAddress&) { refuse(); }
+
 void Tun::prepare(int) { refuse(); }
 
 std::unique_ptr<Tun> Tun::open(asio::io_context&, int, const std::function<void(ByteView)>&,

@@ -20,7 +20,13 @@ int open_folder(const Path& path) { return open(path.c_str(), O_RDONLY | O_DIREC
 
 int open_to_read(const Path& path) { return open(path.c_str(), O_RDONLY | O_CLOEXEC); }
 
-int create_unique(std::string& name) { return mkstemp(name.data()); }
+int open_to_overwrite(const Path& path) { return open(path.c_str(), O_WRONLY | O_CLOEXEC); }
+
+int open_to_append(const Path& path) {
+  return open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0666);
+}
+
+int create_unique(std::string& name) { return mkostemp(name.data(), O_CLOEXEC); }
 
 bool seal(int file, bool is_private) {
   return fchmod(file, is_private ? 0600 : 0644) == 0 && fsync(file) == 0;

@@ -58,17 +58,23 @@ uint32_t readiness(int socket) {
 
 int take_error(int socket) { return get_option<int>(socket, SOL_SOCKET, SO_ERROR); }
 
-void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
-
 // Lets it start while an earlier run's connections are still in TIME_WAIT.
 void prepare_listener(int socket) { set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1); }
 
 void prepare_stream(int socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  constexpr int kSecondsBetweenProbes = 10, kProbes = 12;
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kProbes);
+  probe_for(socket, 2min);
+}
+
+void probe_for(int socket, Duration patience) {
+  constexpr Duration kBetweenProbes = 10s;
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(kBetweenProbes / 1s));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, static_cast<int>(patience / kBetweenProbes));
+}
+
+size_t unanswered_probes(int socket) {
+  return get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_probes;
 }
 
 void keep_alive(int socket, std::chrono::seconds silence) {

@@ -24,7 +24,17 @@ int create(const Path& path, int flags) {
 
 }  // namespace
 
-int open_to_read(const Path& path) { return _wopen(path.c_str(), O_RDONLY | O_BINARY); }
+int open_to_read(const Path& path) {
+  return _wopen(path.c_str(), O_RDONLY | O_BINARY | O_NOINHERIT);
+}
+
+int open_to_overwrite(const Path& path) {
+  return _wopen(path.c_str(), O_WRONLY | O_BINARY | O_NOINHERIT);
+}
+
+int open_to_append(const Path& path) {
+  return _wopen(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOINHERIT, S_IREAD | S_IWRITE);
+}
 
 int create_unique(std::string& name) {
   ByteArray<3> suffix;

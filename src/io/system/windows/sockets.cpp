@@ -1,6 +1,7 @@
 #include <winsock2.h>
 // After winsock2.h.
 #include <mstcpip.h>
+#include <ws2tcpip.h>
 
 #include <cerrno>
 
@@ -14,6 +15,7 @@ namespace {
 
 // Windows' default. What is in it must be read within a stream's patience.
 constexpr int kSendBuffer = 64 << 10;
+constexpr std::chrono::seconds kBetweenProbes{12};
 
 template <typename Value>
 void set_option(int socket, int level, int name, const Value& value) {
@@ -67,11 +69,6 @@ uint32_t readiness(int socket) {
 // Whoever has heard of an error has taken its cause too, and the causes come to the same.
 int take_error(int /*socket*/) { return ECONNRESET; }
 
-void keep_from_children(int socket) {
-  SetHandleInformation(reinterpret_cast<HANDLE>(static_cast<SOCKET>(socket)), HANDLE_FLAG_INHERIT,
-                       0);
-}
-
 // Here SO_REUSEADDR would let a second program take the port over.
 void prepare_listener(int socket) { set_option(socket, SOL_SOCKET, SO_EXCLUSIVEADDRUSE, 1); }
 
@@ -84,7 +81,16 @@ void prepare_stream(int socket) {
 }
 
 // Windows sends ten probes.
-void keep_alive(int socket, std::chrono::seconds silence) { set_keep_alive(socket, silence, 12s); }
+void keep_alive(int socket, std::chrono::seconds silence) {
+  set_keep_alive(socket, silence, kBetweenProbes);
+}
+
+size_t unanswered_probes(int /*socket*/) { return 0; }
+
+// From Windows 10, version 1703.
+void probe_for(int socket, Duration patience) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, static_cast<DWORD>(patience / kBetweenProbes));
+}
 
 // Without insight() nobody knows when to.
 Duration time_since_input(int /*socket*/) { return {}; }
