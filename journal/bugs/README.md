@@ -1023,3 +1023,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6230: a farewell that went to a missing address family waited for seconds](fixed/6230-a-farewell-went-to-a-missing-family.md)
 - [Bug 6231: a long stall on the way made the check measure a false pace](fixed/6231-a-long-stall-gave-a-false-pace.md)
 - [Bug 6241: a dangling link among the profiles stopped the start](fixed/6241-a-dangling-profile-stopped-the-start.md)
+- [Bug 6242: a line of spaces ended an `http://` answer's head](fixed/6242-a-line-of-spaces-ended-a-head.md)

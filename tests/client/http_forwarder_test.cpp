@@ -128,6 +128,12 @@ TEST_P(Forwarder, PassesInterimAnswersAsTheOneThatEveryProgramKnows) {
   EXPECT_FALSE(http().has_refused());
 }
 
+TEST_P(Forwarder, ALineOfSpacesDoesNotEndAHead) {
+  ask(kGet);
+  const std::string passed = answer("HTTP/1.1 200 OK\r\nA: b\r\n \r\nContent-Length: 2\r\n\r\nhi");
+  EXPECT_EQ(passed.substr(passed.find("\r\n\r\n")), "\r\n\r\nhi");
+}
+
 TEST_P(Forwarder, KeepsTheNextRequestFromASiteThatDeclinesAnUpgrade) {
   ask(offer_of("websocket"));
   EXPECT_THAT(answer(kForged), HasSubstr("Connection: close"));

@@ -31,11 +31,13 @@ AnswerHead::State AnswerHead::read(ByteView& input) {
       return State::kUnreadable;
     }
     if (next != '\n') {
-      // Programs differ over whether these end a line (RFC 9110 section 5.5).
-      line_ += next == '\r' || next == '\0' ? ' ' : next;
+      line_ += next;
       continue;
     }
     ++lines_;
+    const bool continues_field = line_.starts_with(' ') || line_.starts_with('\t');
+    // Programs differ over whether these end a line (RFC 9110 section 5.5).
+    std::ranges::replace_if(line_, [](char each) { return each == '\r' || each == '\0'; }, ' ');
     const std::string line(absl::StripTrailingAsciiWhitespace(std::exchange(line_, {})));
     if (head_.status == 0) {
       if (!line.empty() && !read_status(line)) {
@@ -43,7 +45,7 @@ AnswerHead::State AnswerHead::read(ByteView& input) {
       }
     } else if (!line.empty()) {
       read_field(line);
-    } else {
+    } else if (!continues_field) {
       sum_up();
       return State::kDone;
     }
