@@ -159,12 +159,14 @@ def set_tap_apart(lab: Lab, tap: Host, cores: Cores, lossless: Container[str] = 
     """Likewise, but by one queue, and only while frames keep coming, as there may be many taps.
 
     XDP sends past any queue into a ring of 256 frames, so a tap that catches up outruns a far end
-    that is polled. That of a `lossless` interface is emptied after each of the tap's own polls, of
-    64 frames at most. Its work then counts as the tap's.
+    that is polled, or that runs on another core. A `lossless` interface has a ring for each core,
+    which that core empties after each of its polls. That work then counts as the tap's.
     """
     for interface, fabric, port in tap_ports(tap):
         set_queues(lab, tap, interface, fabric, port, 1, 1)
         poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
-        if interface not in lossless:
+        if interface in lossless:
+            shell(lab, fabric, f"ethtool -L {port} rx {max(cores.measured) + 1}")
+        else:
             poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
         deepen(lab, fabric, port)

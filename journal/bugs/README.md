@@ -175,6 +175,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6121: relays that have never heard a dead warden leave no witness (open)](open/6121-no-witness-without-any-word.md)
 - [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
 - [Bug 6183: a decoy whose route begins to cross a tap is found late (open)](open/6183-a-newly-tapped-decoy-is-found-late.md)
+- [Bug 6220: on stalling machines a stream can crawl for so long that its destination gives up](open/6220-a-stream-crawls-on-stalling-machines.md)
+- [Bug 6221: when all machines stall and are far apart, streams are refused or dialled twice](open/6221-streams-are-refused-on-stalling-machines.md)
+- [Bug 6222: while taps stall, a rare flow shows an IP ID that no loss explains](open/6222-odd-ip-ids-while-taps-stall.md)
+- [Bug 6223: the rig of `bench stalls` can still lose a few of a tap's frames](open/6223-the-rig-can-still-lose-a-taps-frames.md)
 - [Bug 6240: a made-up address leads to several servers if its name lists others each time (open)](open/6240-a-name-that-lists-one-server-at-a-time.md)
 
 ## Fixed

@@ -23,7 +23,7 @@ A cure that reads stolen time or a thread's wait for its core would see nothing 
 They were counted as sent and dropped by the taps' `west` and `backplane`, never by a link simulator or a queue. XDP sends past any queueing discipline, into the far end's ring of 256 frames.
 The rig polled that ring from a thread on another core, so that its work would not count as the tap's. A tap that catches up fills the ring first: of 2,000 frames held for one stall, 1,744 were lost, which is all but 256.
 
-In `bench stalls` those far ends are not polled. They run on the tap's core after each of its polls, which take 64 frames at most, so the ring cannot fill. The same burst then loses none.
+In `bench stalls` those far ends are not polled. They run on the tap's core after each of its polls, which take 64 frames at most, and each of the tap's cores has a ring of its own. The same burst then loses none, though [a few frames can still go](../bugs/open/6223-the-rig-can-still-lose-a-taps-frames.md).
 The price is that the taps' cores include that work. `bench relay` keeps its polled ends, since it reports the taps' cores and its figures are to stay comparable.
 
 The case `near` keeps the backplane's far end polled too. Tags are thought to wait for a tick on polled ports (bug 5600), and taking one such port away might have flattered the product.
@@ -38,5 +38,6 @@ Sampling runs on one thread between the simulator's rounds, so it is off unless 
 
 ## Wrong guesses
 
+- That one ring would do once it was no longer polled. It did with one core for the taps. With four, on Linux 6.18, [stalled runs](../runs/stalls-of-060.md) still lost up to 14,000 frames there, and called themselves invalid. The likely cause is that a ring is emptied on the core that first filled it, while another goes on filling. With a ring for each core, a run at 4 pages a second with two cores for the taps lost none. That is weak evidence: the full size has not been run again.
 - That three cores would do for a light load. With one core for the whole rig, the crowd fell seconds behind at two pages a second, on a virtual machine that lost a tenth of its time. Few frames were lost, so such a run could have passed for valid. Late links now make a run invalid too.
 - That a backplane of 45 ms would only cost some handoffs. It is longer than the way to any decoy and back, so no flow is won at all.

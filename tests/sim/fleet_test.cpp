@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "sim/world/scenario.hpp"
 
 namespace refract::sim {
@@ -48,6 +49,18 @@ TEST(Fleet, KeepsItsPromisesOnMachinesThatStall) {
     EXPECT_GT(report.counts["handoffs"], 0);
     EXPECT_GT(report.counts["relay: refused, watch_late"], 0);
   }
+}
+
+// About one run in three shows it, so the first few seeds do.
+TEST(Fleet, ServesEachStreamAtItsFirstTryWhileAllMachinesStallAndAreFarApart) {
+  Scenario scenario{.backplane_ms = 8, .tap_stalls = {40ms, 0.3}, .relay_stalls = {40ms, 0.3}};
+  uint64_t harmed = 0;
+  for (; scenario.seed <= 40 && harmed == 0; ++scenario.seed) {
+    Report report = simulate(scenario);
+    harmed = report.counts["violation: P4 a stream found no tunnel, with no fault"] +
+             report.counts["violation: P2 a stream was dialled twice, with no fault"];
+  }
+  KNOWN_BUG(6221, { EXPECT_EQ(harmed, 0); });
 }
 
 TEST(Fleet, WinsNoFlowOverABackplaneThatIsLongerThanTheWayToAnyDecoy) {
