@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(refraction_relay VERSION 0.6.0 LANGUAGES CXX)
+project(refraction_relay VERSION 0.6.1 LANGUAGES CXX)
 
 option(REFRACT_STATION "Build the tap, the relay and refractctl as well as the client" ON)
 # Adds all that checks the product. Off, so that a client builds without their libraries; the time

@@ -1015,6 +1015,9 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6047: `bundle` was refused after the last decoy's opt-out](fixed/6047-bundle-after-the-last-opt-out.md)
 - [Bug 6048: an opt-out and one more bundle made clients exit (fixed)](fixed/6048-an-opt-out-and-a-second-bundle-ended-clients.md)
 - [Bug 6049: a merge dropped a relay that was in use](fixed/6049-merge-dropped-a-relay.md)
+- [Bug 6060: a stop reset the upload that it had just finished (fixed)](fixed/6060-a-stop-reset-the-upload-that-it-had-finished.md)
+- [Bug 6061: a stop missed three kinds of closed programs' uploads (fixed)](fixed/6061-a-stop-missed-three-kinds-of-uploads.md)
+- [Bugs 6062 and 6063: a relay waited for a site's answer though its own way out worked (fixed)](fixed/6062-a-site-that-ignored-keep-alives-got-no-byte.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)

@@ -131,6 +131,14 @@ bool Client::owes_farewell() const {
                              [](const auto& session) { return session->tunnel->owes_farewell(); });
 }
 
+size_t Client::unacknowledged_of_closed() const {
+  size_t total = 0;
+  for (const auto& session : sessions_.all()) {
+    total += session->tunnel->buffered_by_closed();
+  }
+  return total;
+}
+
 void Client::handle_answer(Instant now) {
   if (!decoys_.assessment().awaits_answer) {
     return;

@@ -103,6 +103,8 @@ class Client : private Flow::Listener {
   void leave(Instant now);
   // A relay that has streams has yet to acknowledge that.
   [[nodiscard]] bool owes_farewell() const;
+  // What streams had written before their close(), and no relay has yet.
+  [[nodiscard]] size_t unacknowledged_of_closed() const;
   // So many streams have failed, and their programs are not told until the relay has ended them.
   [[nodiscard]] size_t held_errors() const { return streams_.held_errors(); }
 

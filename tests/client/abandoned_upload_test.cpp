@@ -243,6 +243,27 @@ TEST_F(AbandonedUploads, AtTheCapAFarewellCarriesOnlyTheBytesOfAProgramThatHasCl
   EXPECT_EQ(delivered_, "upload");
 }
 
+TEST_F(AbandonedUploads, AStopSendsNoErrorBehindTheCleanEndOfAProgramThatHasClosed) {
+  const StreamId id = open();
+  client_.write(id, as_bytes("upload"), world_.now());
+  advance(id);
+  ASSERT_TRUE(world_.run(10s, [&] { return ending_ == Ending::kFinished; }));
+  world_.run(5s);
+  client_.leave(world_.now());
+  world_.run(10s);
+  ASSERT_TRUE(uploads_.empty() && relay_->peer_has_left());
+  EXPECT_EQ(ending_, Ending::kFinished);
+}
+
+TEST_F(AbandonedUploads, TheBytesOfAStreamThatIsClosedCountAsUnsentUntilTheRelayHasThem) {
+  const StreamId id = open();
+  client_.write(id, Bytes(100'000), world_.now());
+  client_.close(id, Ending::kReset, world_.now());
+  EXPECT_GE(client_.unacknowledged_of_closed(), 100'000);
+  ASSERT_TRUE(world_.run(1min, [&] { return client_.unacknowledged_of_closed() == 0; }));
+  EXPECT_EQ(delivered_.size(), 100'000);
+}
+
 TEST_F(AbandonedUploads, AProgramThatCannotBeSeenHearsOfAKilledRelayWithinFiveSeconds) {
   const StreamId id = open();
   world_.kill_relay();

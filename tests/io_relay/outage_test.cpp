@@ -42,15 +42,21 @@ class OutageTest : public testing::Test, relay::Egress, backplane::Sink {
     const Descriptor relays = own_namespace();
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
     shell(fmt::format(R"(ip link add in up type veth peer name out netns /proc/self/fd/{}
-      ip address add 198.18.0.1/24 dev in)",
+      ip address add 198.18.0.1/24 dev in
+      ip address add 198.18.4.1/32 dev in)",
                       relays.get()));
     listener_ = Descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
     const auto address = SocketAddress::of({relay::address("198.18.0.1"), 443});
     ASSERT_EQ(::bind(listener_.get(), &address.any, address.size()), 0);
     ASSERT_EQ(listen(listener_.get(), 1), 0);
+    decoy_ = Descriptor(socket(AF_INET, SOCK_STREAM, 0));
+    const auto decoys = SocketAddress::of({relay::address("198.18.4.1"), 443});
+    ASSERT_EQ(::bind(decoy_.get(), &decoys.any, decoys.size()), 0);
+    ASSERT_EQ(listen(decoy_.get(), SOMAXCONN), 0);
     ASSERT_EQ(setns(relays.get(), CLONE_NEWNET), 0);
     shell(R"(ip link set out up
       ip address add 198.18.0.2/32 dev out
+      ip route add 198.18.4.1 dev out
       ip route add 198.18.0.1 dev out)");
     context_.sessions.add(session_);
     near_.attach(client_);
@@ -111,7 +117,8 @@ class OutageTest : public testing::Test, relay::Egress, backplane::Sink {
     for (int fd = 0; fd < 1024; ++fd) {
       SocketAddress peer;
       socklen_t size = sizeof peer;
-      if (getpeername(fd, &peer.any, &size) == 0 && peer.endpoint().port == 443) {
+      if (getpeername(fd, &peer.any, &size) == 0 &&
+          peer.endpoint() == Endpoint{relay::address("198.18.0.1"), 443}) {
         return fd;
       }
     }
@@ -125,6 +132,17 @@ class OutageTest : public testing::Test, relay::Egress, backplane::Sink {
     client_->give_receipt(id_);
   }
 
+  // The site's TCP gets no segment that is this short.
+  void drop_at_site(unsigned length) {
+    std::array<sock_filter, 4> drop{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, length, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
+    const sock_fprog filter{drop.size(), drop.data()};
+    ASSERT_EQ(setsockopt(site_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
+
+  // Otherwise nothing shows that the way out works.
+  bool reaches_decoy_ = false;
   Duration patience_ = kLongestSilenceOfADestination;
   const tunnel::Secret secret_{7};
   std::shared_ptr<tunnel::Tunnel> client_ =
@@ -139,6 +157,9 @@ class OutageTest : public testing::Test, relay::Egress, backplane::Sink {
   std::unique_ptr<relay::Socket> connect(const Endpoint& to, tunnel::ExitKey key,
                                          relay::Socket::Listener& listener) override {
     return connect_tcp(poller_, to, {}, key, ports_, random_, listener, {}, patience_).socket;
+  }
+  [[nodiscard]] bool can_probe(const IpAddress& address) const override {
+    return reaches_decoy_ && address.is_v4();
   }
   MutableBytes datagram(const Endpoint& /*to*/, size_t /*size*/) override { return {}; }
 
@@ -177,6 +198,7 @@ class OutageTest : public testing::Test, relay::Egress, backplane::Sink {
 
   Descriptor home_ = own_namespace();
   Descriptor listener_;
+  Descriptor decoy_;
   Descriptor site_;
   Poller poller_;
   crypto::Random random_ = system_random();
@@ -211,6 +233,28 @@ TEST_P(EachOutage, BytesAndAFinArriveThoughKeepAlivesHadGoneUnanswered) {
   run_for(3s);
   end(GetParam());
   EXPECT_EQ(read_at_site(), "line<FIN>");
+}
+
+TEST_F(OutageTest, ASiteThatAnswersNoKeepAliveGetsItsBytes) {
+  constexpr unsigned kBareSegment = 32;
+  reaches_decoy_ = true;
+  open_stream();
+  const int second = 1;
+  setsockopt(relays_socket(), IPPROTO_TCP, TCP_KEEPIDLE, &second, sizeof second);
+  drop_at_site(kBareSegment);
+  ASSERT_TRUE(run_until([] { return relays_tcp().tcpi_probes > 0; }));
+  run_for(1s);
+  client_->write(id_, as_bytes("line"));
+  EXPECT_EQ(read_at_site(4, 30s), "line");
+}
+
+TEST_F(OutageTest, AStreamThatWasResetLeavesItsPlaceThoughItsSiteHasVanished) {
+  reaches_decoy_ = true;
+  open_stream();
+  begin(Outage::kLossBeyond);
+  run_for(1500ms);
+  client_->close(id_, Ending::kReset);
+  EXPECT_TRUE(run_until([] { return relays_socket() < 0; }, 30s));
 }
 
 // The kernel would give a closed socket up within a second.

@@ -406,8 +406,14 @@ std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& e
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
   stream.finished = stream.tunnel().finished(stream.id());
+  if (!ending || !stream.failure) {
+    return ending;
+  }
   // A program that has closed gets no error, so a farewell may carry its last bytes.
-  if (!ending || !stream.failure || program.broken() || program.insight().closed) {
+  const bool has_closed = program.broken() || program.insight().closed;
+  stream.keeps_its_end =
+      stream.finished && (has_closed || stream.tunnel().has_receipt(stream.id()));
+  if (has_closed) {
     return ending;
   }
   if (!stream.tunnel().discard(stream.id())) {
@@ -420,7 +426,9 @@ void Streams::close(StreamId id, tunnel::Ending ending) {
   stop_waiting(id);
   // The relay lets only a program's own reset overtake the bytes that it holds.
   const bool is_ours = ending != tunnel::Ending::kFinished && streams_.at(id).failure;
-  hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
+  if (!is_ours || !streams_.at(id).keeps_its_end) {
+    hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
+  }
   held_errors_.erase(id);
   spares_.closed(id, streams_.at(id).destination.host);
   streams_.erase(id);

@@ -124,6 +124,9 @@ class Streams {
     // It is ready, and its program has yet to hear so.
     bool is_spare = false;
     bool finished = false;
+    // Its tunnel is given up, and no error of ours may turn its clean end into a reset. The relay
+    // resets the destination by itself if it lacks a byte.
+    bool keeps_its_end = false;
     bool was_answered = false;
     // Written since anything was last read.
     uint64_t unanswered = 0;

@@ -27,6 +27,13 @@ class DirectStream : public ServedSocket {
 
   size_t writable() { return site_ ? tunnel_.near_end().writable(id_) : 0; }
   void write(ByteView bytes) { tunnel_.near_end().write(id_, bytes); }
+  // What was written, and its site has yet to take.
+  [[nodiscard]] size_t undelivered() {
+    return site_ && socket().is_open()
+               ? tunnel_.near_end().unacknowledged(id_) + tunnel_.far_end().unconsumed(id_) +
+                     site_->undelivered()
+               : 0;
+  }
   [[nodiscard]] ByteView peek() const { return tunnel_.near_end().peek(id_); }
   void consume(size_t count) { tunnel_.near_end().consume(id_, count); }
   [[nodiscard]] std::optional<tunnel::Ending> ending() const {

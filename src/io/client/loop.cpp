@@ -31,7 +31,7 @@ void Loop::dispatch(client::Event event) {
 }
 
 size_t Loop::unsent_uploads() const {
-  size_t total = 0;
+  size_t total = core_.unacknowledged_of_closed();
   for (const auto& [id, owner] : owners_) {
     total += owner->unsent_upload();
   }

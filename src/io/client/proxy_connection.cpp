@@ -81,9 +81,12 @@ void ProxyConnection::handle_event(Kind kind) {
 }
 
 size_t ProxyConnection::unsent_upload() const {
+  if (stream_ && !ready_ && wants_no_answer_) {
+    return std::max<size_t>(program_.backlog(), 1);
+  }
   const size_t unsent =
       ready_ && !port_ ? loop_.router().unacknowledged(*stream_) + program_.backlog() : 0;
-  if (unsent == 0 || !has_finished()) {
+  if (unsent == 0 || !(has_finished() || program_.broken())) {
     return 0;
   }
   const tunnel::Connection::Insight program = program_.insight();

@@ -30,9 +30,9 @@ class Router {
   Id open(device::Entrance entrance, const tunnel::Destination& destination, Instant now);
   size_t writable(Id id);
   void write(Id id, ByteView bytes, Instant now);
-  // What a ready stream has written, and no relay has yet.
+  // What a ready stream has written, and no relay or direct site has yet.
   [[nodiscard]] size_t unacknowledged(Id id) const {
-    return is_direct(id) ? 0 : core_.unacknowledged(id);
+    return is_direct(id) ? streams_.at(id)->undelivered() : core_.unacknowledged(id);
   }
   [[nodiscard]] ByteView peek(Id id) const;
   void consume(Id id, size_t count);

@@ -91,6 +91,13 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   [[nodiscard]] Instant next_tending() const override {
     return broken() ? kNever : timers_.next_review();
   }
+  [[nodiscard]] Instant waiting_since() const override { return timers_.asked(); }
+  void stop_waiting() override {
+    timers_.excuse();
+    if (owes_fin_) {
+      finish();
+    }
+  }
   size_t write(ByteView data) override { return timers_.may_send() ? TcpStream::write(data) : 0; }
   void finish() override {
     owes_fin_ = !timers_.may_send();

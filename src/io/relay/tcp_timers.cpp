@@ -66,6 +66,11 @@ bool TcpTimers::is_answering() {
   return asked_ == kNever;
 }
 
+void TcpTimers::excuse() {
+  excused_ = now_;
+  read_state();
+}
+
 void TcpTimers::set_quiet(std::chrono::seconds quiet) {
   if (std::exchange(quiet_, quiet) != quiet && !is_pressing_) {
     set_option(TCP_KEEPIDLE, quiet / 1s);
@@ -75,7 +80,8 @@ void TcpTimers::set_quiet(std::chrono::seconds quiet) {
 void TcpTimers::read_state() {
   const tcp_info info = read_tcp_info(socket_);
   reviewed_ = now_;
-  heard_ = now_ - std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
+  heard_ =
+      std::max(excused_, now_ - std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms);
   is_sending_ = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
   // Data that acknowledges nothing new leaves the count as it is.
   is_probing_ = !is_sending_ && info.tcpi_probes > 0 && now_ - heard_ >= kJustNow / 2;

@@ -32,6 +32,10 @@ class TcpTimers {
   bool may_send();
   // Whether the other side has been heard just now. If not, it is asked.
   bool is_answering();
+  // Since when either has waited for an answer, or kNever.
+  [[nodiscard]] Instant asked() const { return asked_; }
+  // Other connections work, which is as good as an answer just now.
+  void excuse();
   // From now on, a keep-alive leaves after so much quiet.
   void set_quiet(std::chrono::seconds quiet);
 
@@ -48,6 +52,7 @@ class TcpTimers {
   // As of `reviewed_`: when the other side was last heard, and whether a keep-alive is unanswered.
   Instant reviewed_ = kNever;
   Instant heard_{};
+  Instant excused_{};
   bool is_probing_ = false;
   // The kernel may hold bytes or a FIN.
   bool is_sending_ = false;

@@ -38,6 +38,10 @@ class Socket : public virtual tunnel::Connection {
   // that fell short may then go on.
   virtual void tend(Instant /*now*/) {}
   [[nodiscard]] virtual Instant next_tending() const { return kNever; }
+  // Since when bytes, a FIN or a reset have waited for a sign that they could leave.
+  [[nodiscard]] virtual Instant waiting_since() const { return kNever; }
+  // The way out works, so the silence is the destination's own, and they wait no longer.
+  virtual void stop_waiting() {}
   // Its receive window is narrow until a reader of so many bytes a second needs a wider one. A
   // server's send buffer grows with the window, and the server gives up a reader that has not taken
   // a third of that buffer in a minute.

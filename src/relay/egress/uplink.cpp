@@ -142,6 +142,11 @@ bool Uplink::should_move(Instant tunnel_began, Instant now) {
          names_.sends_away(tunnel_began, kMoveAgain, now);
 }
 
+bool Uplink::has_connected(Way way, Instant since, Instant now) {
+  Check& check = family(way).check;
+  return check.judge_strictly(since, now) == Verdict::kWorks && !check.has_nobody_to_ask();
+}
+
 Instant Uplink::next_look(const Dialer& dialer, Instant now) {
   return dialer.state() == State::kDialing
              ? std::max(dialer.began() + kSlowDial, now + kLookAtSlowDial)

@@ -78,6 +78,9 @@ class Uplink {
   // may find a better one elsewhere. It has the resolver tested.
   bool should_move(Instant tunnel_began, Instant now);
 
+  // Whether a connection in that family has been opened since then. If not, it tries the decoys.
+  bool has_connected(Way way, Instant since, Instant now);
+
   [[nodiscard]] Outage outage() const;
   // Whether the silence of that family's destinations is the relay's own fault.
   [[nodiscard]] bool is_cut_off(Way way) const;
@@ -112,6 +115,7 @@ class Uplink {
     [[nodiscard]] bool sends_away(Instant tunnel_began, Duration stay, Instant now) const {
       return tunnel_began < std::max(dead_since_, now - stay);
     }
+    [[nodiscard]] bool has_nobody_to_ask() const { return has_nobody_to_ask_; }
     [[nodiscard]] Way way() const { return way_; }
     [[nodiscard]] bool is_dead() const { return dead_since_ != kNever; }
     [[nodiscard]] Instant answered_at() const { return answered_at_; }

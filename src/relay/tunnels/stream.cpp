@@ -9,6 +9,7 @@ using tunnel::Ending;
 
 constexpr size_t kLongestTurn = 64 << 10;
 constexpr size_t kMostAssociations = 64;
+constexpr Duration kTimeToAnswer = 2s;
 constexpr Duration kLookAtVerdict = 20ms;
 // A server gives up a reader that has not taken a third of its send buffer in a minute. That buffer
 // grows with ours, up to 4 MB. So a stream that waits its turn takes a quarter of ours this often.
@@ -74,6 +75,11 @@ size_t Stream::move(size_t most, Instant now) {
     return 0;
   }
   socket_->tend(now);
+  // Some sites and firewalls answer no keep-alive, and some sites have gone.
+  if (socket_->waiting_since() <= now - kTimeToAnswer &&
+      context_.uplink.has_connected(family_, now - kTimeToAnswer, now)) {
+    socket_->stop_waiting();
+  }
   most = std::min(most, kLongestTurn);
   const size_t uploaded = upload(most);
   const size_t downloaded = download(most, now);
