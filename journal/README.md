@@ -232,6 +232,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 - [The checks after the fixes of 0.5.0's bugs](runs/check-after-the-fixes.md)
 - [The promise check and the simulator, after the warden and long connections](runs/check-after-the-warden.md)
+- [A check of the tests that changed after 0.6.0](runs/check-of-tests-after-060.md)
 - [A check of the tests that changed with final errors and queued paths](runs/check-of-tests-after-final-errors.md)
 - [A check of the tests that changed with the work on bottlenecks](runs/check-of-tests-after-the-bottlenecks.md)
 - [A check of the tests that changed with the warden, queues and long connections](runs/check-of-tests-after-the-warden.md)
