@@ -1018,6 +1018,11 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6060: a stop reset the upload that it had just finished (fixed)](fixed/6060-a-stop-reset-the-upload-that-it-had-finished.md)
 - [Bug 6061: a stop missed three kinds of closed programs' uploads (fixed)](fixed/6061-a-stop-missed-three-kinds-of-uploads.md)
 - [Bugs 6062 and 6063: a relay waited for a site's answer though its own way out worked (fixed)](fixed/6062-a-site-that-ignored-keep-alives-got-no-byte.md)
+- [Bug 6070: a route that the carrier rejects took a link back (fixed)](fixed/6070-a-filtered-route-took-a-link-back.md)
+- [Bug 6071: a passive IGP disarmed the warden (fixed)](fixed/6071-a-passive-igp-disarmed-the-warden.md)
+- [Bug 6072: a warden was ready though its hook could not save (fixed)](fixed/6072-ready-though-the-hook-could-not-save.md)
+- [Bug 6073: the hook refused ranges of prefixes (fixed)](fixed/6073-the-hook-refused-prefix-ranges.md)
+- [Bug 6074: a take-back restarted a session three times (fixed)](fixed/6074-a-take-back-restarted-a-session-three-times.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)

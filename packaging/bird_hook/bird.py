@@ -154,14 +154,18 @@ class Bird:
         """That drops stale routes too. BIRD leaves a disabled protocol as it is."""
         self.ask(f'restart "{protocol}"')
 
-    def filter_anew(self, link: Link, way: str = "", may_restart: bool = True) -> None:
-        """A session without route refresh can only be restarted."""
+    def reload(self, protocol: str, way: str = "") -> bool:
+        """Returns whether it could. A session without route refresh can only be restarted."""
+        try:
+            self.ask(f'reload {way} "{protocol}"')
+        except Rejected:
+            return False
+        return True
+
+    def filter_anew(self, link: Link, may_restart: bool) -> None:
         for name in self.look(link).neighbours:
-            try:
-                self.ask(f'reload {way} "{name}"')
-            except Rejected:
-                if may_restart:
-                    self.restart(name)
+            if not self.reload(name) and may_restart:
+                self.restart(name)
 
     def other_routes(self, link: Link, view: View) -> Iterator[tuple[str, Route]]:
         """Over the link, in any table, best or not, and from whom. A filter sees only a route's

@@ -10,7 +10,7 @@ import socket
 import struct
 from dataclasses import dataclass
 from ipaddress import IPv4Network, IPv6Network, ip_network
-from typing import Iterator
+from typing import Iterable, Iterator
 
 from bird_hook import Refusal
 
@@ -23,7 +23,8 @@ _RTM_NEWROUTE, _RTM_NEWNEXTHOP, _RTA_NH_ID = 24, 104, 30
 _ROUTES_AND_NEXT_HOPS = 0x40 | 0x400 | 1 << 31
 # In one go, so that a flood of changes cannot hold an answer up.
 _MOST_NEWS = 5000
-_RTN_UNICAST, _LOCAL_TABLE, _BY_KERNEL, _BY_BIRD = 1, 255, 2, 12
+_RTN_UNICAST, _RTN_LOCAL, _BY_KERNEL, _BY_BIRD = 1, 2, 2, 12
+_ALL_TABLES, _LOCAL_TABLE = 0, 255
 _HEADER, _ROUTE, _ATTRIBUTE = struct.Struct("IHHII"), struct.Struct("8BI"), struct.Struct("HH")
 _HOP = struct.Struct("HxxI")
 
@@ -46,24 +47,29 @@ def index_of(interface: str) -> int:
         raise Refusal(f"the router has no interface {interface}") from None
 
 
+def leads_beyond(route: Route, subnets: Iterable[Network]) -> bool:
+    """An IGP may list any part of a link's own subnets, such as the address of a dead port."""
+    return route.has_gateway or not any(
+        route.network.network_address in each and route.network.prefixlen >= each.prefixlen
+        for each in subnets)
+
+
 class Routes:
     def __init__(self, interface: str) -> None:
         index = index_of(interface)
         try:
             self._all = [route for family in (socket.AF_INET, socket.AF_INET6)
-                         for route in _dump(family, index)]
+                         for table in (_ALL_TABLES, _LOCAL_TABLE)
+                         for route in _dump(family, index, table)]
         except OSError as error:
             raise Refusal(f"cannot list the routes over {interface}: {error}") from None
-        # Those of the interface's own addresses.
+        # The interface's own addresses, and their subnets.
         self.subnets = {route.network for route in self._all
                         if route.maker == _BY_KERNEL and not route.has_gateway}
 
-    def leads_beyond(self, route: Route) -> bool:
-        return route.has_gateway or route.network not in self.subnets
-
     def crossing(self) -> list[Route]:
         """One that is marked dead or `linkdown` counts, since it comes back with the link."""
-        return list(filter(self.leads_beyond, self._all))
+        return [route for route in self._all if leads_beyond(route, self.subnets)]
 
 
 class Watch:
@@ -118,9 +124,12 @@ def _parts(data: bytes, header: struct.Struct) -> Iterator[tuple[int, bytes]]:
         at += (size + 3) & ~3
 
 
-def _dump(family: int, index: int) -> Iterator[Route]:
-    body = _ROUTE.pack(family, 0, 0, 0, 0, 0, 0, _RTN_UNICAST, 0) + struct.pack(
-        "HHI", 8, _RTA_OIF, index)
+def _dump(family: int, index: int, wanted_table: int) -> Iterator[Route]:
+    """Of the local table it gives the addresses, and of the others the routes that forward."""
+    is_local = wanted_table == _LOCAL_TABLE
+    route_type = _RTN_LOCAL if is_local else _RTN_UNICAST
+    body = _ROUTE.pack(family, 0, 0, 0, wanted_table, _BY_KERNEL * is_local, 0, route_type, 0)
+    body += struct.pack("HHI", 8, _RTA_OIF, index)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE) as line:
         line.setsockopt(_SOL_NETLINK, _GET_STRICT_CHK, 1)
         line.send(_HEADER.pack(_HEADER.size + len(body), _RTM_GETROUTE, _REQUEST_DUMP, 1, 0) + body)
@@ -132,7 +141,7 @@ def _dump(family: int, index: int) -> Iterator[Route]:
                     return
                 its_family, length, _, _, table, maker = _ROUTE.unpack_from(message)[:6]
                 # A kernel without IPv6 answers for all of its families instead.
-                if its_family == family and table != _LOCAL_TABLE:
+                if its_family == family and (table == _LOCAL_TABLE) == is_local:
                     has = dict(_parts(message[_ROUTE.size:], _ATTRIBUTE))
                     start = has.get(_RTA_DST, bytes(4 if family == socket.AF_INET else 16))
                     yield Route(ip_network((start, length), strict=False),

@@ -14,7 +14,7 @@ from typing import Callable
 
 from bird_hook import Refusal, include, kernel, settings
 from bird_hook.bird import Bird, Rejected, View
-from bird_hook.include import CLOSED, OPEN, TAKEN_BACK, UNSEEN, Record
+from bird_hook.include import ASKING, CLOSED, OPEN, TAKEN_BACK, UNSEEN, Record
 from bird_hook.survey import Finding
 
 # A warden answers for a link for so long after it asked and was told `closed`.
@@ -67,8 +67,7 @@ class _Outage:
     ask_at: float
     # Routes that come later are those of a neighbour that is starting, and will bring up the rest.
     expected_for: float = _REFRESH_SECONDS
-    # By tap, how many routes had come when it was asked.
-    received: dict[str, int] | None = None
+    is_asked: bool = False
 
 
 class Router:
@@ -87,6 +86,7 @@ class Router:
             link.promised_until = now + PROMISE_SECONDS * (link.saved.state != OPEN)
         self._unfiltered = set(self._links)
         self._outages: dict[str, _Outage] = {}
+        self._save_trouble = ""
         self.hang_up: Callable[[], None] = lambda: None
 
     def _complaint(self) -> str:
@@ -109,8 +109,13 @@ class Router:
 
     def _save(self) -> None:
         links = self.settings.links
-        if include.memory_in(include.read(self._include), links) != self._memory:
-            include.write(self._include, include.text_of(links, self._memory))
+        try:
+            if include.memory_in(include.read(self._include), links) != self._memory:
+                include.write(self._include, include.text_of(links, self._memory))
+            self._save_trouble = ""
+        except Refusal as refusal:
+            self._save_trouble = str(refusal)
+            raise
 
     def _set(self, link: _Link, state: str, is_by_hand: bool = False) -> None:
         """A link closes only once that is saved. It opens even if the disk is full."""
@@ -134,12 +139,13 @@ class Router:
         wanted = set() if link.is_closed else {"open"}
         stale = {each.protocol for each in view.channels
                  if link.is_closed and each.imported and not each.is_up}
-        if view.switches_on != wanted:
+        misplaced = (view.switches_on ^ wanted) - set(ASKING.values())
+        if misplaced:
             link.needs_filtering = True
             self._doubt(link)
         if not (link.needs_filtering or stale or link.tap in self._unfiltered):
-            return view
-        for switch in sorted(view.switches_on ^ wanted, reverse=True):
+            return self._steer_asking(link, view)
+        for switch in sorted(misplaced, reverse=True):
             self._bird.set_switch(link.listed, switch, switch in wanted)
         # An earlier run may have ended between a switch and this.
         self._bird.filter_anew(link.listed, may_restart=link.needs_filtering)
@@ -147,7 +153,25 @@ class Router:
         self._unfiltered.discard(link.tap)
         for protocol in stale:
             self._bird.restart(protocol)
-        return self._bird.look(link.listed)
+        return self._steer_asking(link, self._bird.look(link.listed))
+
+    def _steer_asking(self, link: _Link, view: View) -> View:
+        """A closed link shows its routes of a family only while an outage asks for them."""
+        for family, switch in ASKING.items():
+            outage = self._outages.get(family) if link.is_closed else None
+            is_wanted = outage is not None and outage.is_asked
+            if is_wanted == (switch in view.switches_on):
+                continue
+            self._bird.set_switch(link.listed, switch, is_wanted)
+            for each in self._bird.look(link.listed).channels:
+                if (link.is_closed and each.is_up and each.family == family
+                        and (each.received if is_wanted else each.imported)
+                        and not self._bird.reload(each.protocol, "in")):
+                    self._bird.restart(each.protocol)
+                    if outage:
+                        outage.expected_for = _LONGEST_CLOSING_SECONDS
+            view = self._bird.look(link.listed)
+        return view
 
     def _doubt(self, link: _Link) -> None:
         """A warden takes a run of `closed` on one connection to mean closed all the while."""
@@ -217,7 +241,7 @@ class Router:
                 return (f"the link of {other.tap} is still closed, and this warden does not list"
                         " it; list it again, or have the carrier take it out of its settings")
         advice = link.advice * (time.monotonic() > link.sound_at + _START_SECONDS)
-        return "; ".join(filter(None, (link.saved.hazard, advice)))
+        return "; ".join(filter(None, (link.saved.hazard, self._save_trouble or advice)))
 
     def _status(self, link: _Link, refusal: str) -> str:
         deadline = time.monotonic() + _ANSWER_SECONDS
@@ -292,25 +316,20 @@ class Router:
         now = time.monotonic()
         outage = self._outages.setdefault(
             family, _Outage(now + max(0, _START_SECONDS - self._bird.age_seconds())))
-        received = {tap: views[tap].received(family)
-                    for tap, link in self._links.items() if link.is_closed}
+        closed = [link for link in self._links.values() if link.is_closed]
         if now < outage.ask_at:
             return
-        if outage.received is None:
-            outage.ask_at, outage.received = now, received
-            outage.expected_for *= any(received.values())
-            for tap in filter(received.get, received):
-                self._bird.filter_anew(self._links[tap].listed, "in")
-            return
-        for tap, count in received.items():
-            # A new session counts from 0.
-            outage.received[tap] = min(count, outage.received.get(tap, 0))
-            if count > outage.received[tap]:
-                if now > outage.ask_at + outage.expected_for:
-                    self._outages[family] = _Outage(now + _START_SECONDS, _LONGEST_CLOSING_SECONDS)
-                else:
-                    self._take_back(self._links[tap])
-                return
+        if not outage.is_asked:
+            outage.ask_at, outage.is_asked = now, True
+            outage.expected_for *= any(views[link.tap].received(family) for link in closed)
+            for link in closed:
+                if views[link.tap].has_switches:
+                    self._steer_asking(link, views[link.tap])
+        elif helper := next((link for link in closed if family in views[link.tap].families), None):
+            if now > outage.ask_at + outage.expected_for:
+                self._outages[family] = _Outage(now + _START_SECONDS, _LONGEST_CLOSING_SECONDS)
+            else:
+                self._take_back(helper)
 
     def _is_opening(self, link: _Link, view: View) -> bool:
         """Its routes have yet to come."""

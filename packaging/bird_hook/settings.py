@@ -27,6 +27,8 @@ def _check_expression(key: str, value: object) -> None:
     """Only BIRD can tell all that is wrong with one, and it may not be running."""
     _require(isinstance(value, str) and value.strip(), f'{key} needs an expression, such as "true"')
     code = re.sub(r'"[^"\n]*"|#[^\n]*|/\*.*?\*/', " ", f"({value})", flags=re.DOTALL)
+    # Braces belong only to a prefix's range of lengths, as in 192.0.2.0/24{24,32}.
+    code = re.sub(r"\{(\s*\w+\s*,\s*\w+\s*)\}", r"\1", code)
     if odd := re.search(r'[^\t\n\r -~]|["{}]', code):
         raise ValueError(f"{key} has the character {odd[0]!a}, which BIRD does not take there")
     _require(code.count("(") == code.count(")"), f"{key} has unmatched brackets")

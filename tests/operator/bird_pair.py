@@ -75,11 +75,11 @@ class Pair:
                                         "-s", control)
         wait_until(lambda: listens(control), "BIRD", PATIENCE)
 
-    def start_hook(self):
+    def start_hook(self, *wrapper):
         if self.hook:
             self.hook.kill()
             self.hook.wait()
-        self.hook = self._spawn(*HOOK, self.settings, "--socket", self.folder / "hook")
+        self.hook = self._spawn(*wrapper, *HOOK, self.settings, "--socket", self.folder / "hook")
         wait_until(lambda: listens(self.folder / "hook"), "the hook", PATIENCE)
         self._line = None
 
@@ -138,6 +138,7 @@ class Pair:
 @contextmanager
 def pair_of_birds(folder, edit=lambda text, side: text, prepare=None):
     """`prepare` makes the included file, in place of the hook. The hook is not started."""
+    routers.program("bird")  # Its first use downloads it, which a sealed namespace cannot.
     with ExitStack() as stack:
         pair = Pair(folder, stack)
         pair.settings.write_text(settings_text(folder))

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from bird_pair import FAR, HOOK, NEAR, PATIENCE, PREFIXES, address, pair_of_birds, settings_text
-from lab.runtime import wait_until
+from lab.runtime import run, wait_until
 
 ALL = {0, 1, 2}
 BOTH = "nexthop via {1} nexthop via {0}"
@@ -105,6 +105,72 @@ def test_a_family_that_no_link_brings_neither_stops_a_closing_nor_ends_it(pair):
     assert pair.used() == {1, 2} and "tap0 closed" in pair.include.read_text()
     pair.birdc(FAR, 'disable "tap2_*"')
     pair.await_answer("hold tap2", "closed down")
+
+
+def test_a_link_is_taken_back_only_for_routes_that_the_carrier_accepts(pair):
+    pair.settings.write_text(pair.settings.read_text().replace('"true"', '"net.len <= 48"'))
+    pair.start_hook()
+    pair.birdc(NEAR, "configure")
+    pair.edit(FAR, r"\Z", "protocol static { ipv6; route 2001:db8:ff::/64 blackhole; }\n")
+    pair.await_ready()
+    pair.await_answer("drain tap0", "closed up")
+    pair.birdc(FAR, "disable own6")
+    pair.await_used(set(), 6)
+    time.sleep(13)  # The hook takes nothing back in BIRD's first 10 s.
+    assert pair.used() == {1, 2} and "tap0 closed" in pair.include.read_text()
+    withdraw(pair, "tap[12]_6")
+    pair.birdc(FAR, "enable own6")
+    pair.await_used({0}, 6)
+
+
+def test_a_take_back_restarts_a_session_without_route_refresh_only_twice(tmp_path):
+    def edit(text, side):
+        log = f'log "{tmp_path}/{side}.log" all;\n'
+        return log + text.replace("connect delay time 1;",
+                                  "connect delay time 3; enable route refresh off;")
+
+    def restarts():
+        return (tmp_path / f"{NEAR}.log").read_text().count("Restarting protocol tap0_4")
+
+    with ready(tmp_path, edit) as pair:
+        pair.await_answer("drain tap0", "closed up.*")
+        wait_until(lambda: re.search(r"Import updates: +[1-9]", pair.birdc(
+            NEAR, "show protocols all tap0_4")), "the neighbour's routes", PATIENCE)
+        before = restarts()
+        withdraw(pair, "tap[12]_4")
+        pair.await_used({0})
+        assert restarts() - before == 2
+
+
+@pytest.mark.parametrize("side", [FAR, NEAR])
+def test_an_igp_that_lists_a_links_own_subnet_does_not_keep_it_open(tmp_path, side):
+    igp = ("protocol ospf v2 inner { tick 3; ipv4 { import all; };"
+           ' area 0 { interface "eth*" { stub yes; }; }; }\n')
+
+    def is_listed(network):
+        return f"{network} " in pair.birdc(NEAR, "show route protocol inner")
+
+    with ready(tmp_path, lambda text, router: text + igp * (router == NEAR)) as pair:
+        wait_until(lambda: is_listed("198.19.64.0/24"), "OSPF", PATIENCE)
+        pair.ip(side, "link set eth0 down")
+        wait_until(lambda: not is_listed("198.19.64.0/24"), "OSPF", PATIENCE)
+        assert is_listed(f"{address(NEAR, 0, 4)}/32") == (side == FAR)
+        time.sleep(2)  # The survey has then seen it.
+        pair.await_answer("status tap0", "open down.*")
+        pair.await_answer("hold tap0", "closed down")
+
+
+def test_a_hook_that_could_not_save_a_closing_says_so_before_any_fault(pair):
+    def mount(options):
+        run(["nsenter", "-m", "-t", pair.hook.pid, "mount", "-o", options, pair.folder,
+             pair.folder])
+
+    pair.start_hook("unshare", "-m")
+    pair.await_ready()
+    mount("bind,ro")
+    pair.await_answer("status tap0", "open up cannot write .*: Read-only file system")
+    mount("remount,bind,rw")
+    pair.await_ready()
 
 
 def test_a_dead_links_stale_routes_are_dropped(tmp_path):
@@ -220,7 +286,17 @@ def test_a_file_that_bird_could_not_start_with_is_refused(tmp_path):
             assert pair.include.read_text() == before
 
 
+def test_a_policy_may_have_ranges_of_prefixes(tmp_path):
+    with pair_of_birds(tmp_path) as pair:
+        policy = "net ~ [ 198.18.0.0/15{16,24}, 192.0.2.0/24 { 24, 32 } ]"
+        pair.settings.write_text(settings_text(tmp_path).replace('"true"', f'"{policy}"'))
+        assert write(pair.settings).returncode == 0
+        assert "Reconfigur" in pair.birdc(NEAR, "configure")
+        pair.await_used(ALL)
+
+
 @pytest.mark.parametrize("old, new, complaint", [
+    (b"RTS_STATIC", b"RTS_STATIC }", "export_where has the character '}'"),
     (b"source = RTS_STATIC", b" ", "[links.tap0]: export_where needs an expression"),
     (b"source =", "source\N{NO-BREAK SPACE}=".encode(), r"export_where has the character '\xa0'"),
     (b"RTS_STATIC", b"RTS_STATIC # why", "export_where has unmatched brackets"),
