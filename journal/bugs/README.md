@@ -1023,6 +1023,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6072: a warden was ready though its hook could not save (fixed)](fixed/6072-ready-though-the-hook-could-not-save.md)
 - [Bug 6073: the hook refused ranges of prefixes (fixed)](fixed/6073-the-hook-refused-prefix-ranges.md)
 - [Bug 6074: a take-back restarted a session three times (fixed)](fixed/6074-a-take-back-restarted-a-session-three-times.md)
+- [Bug 6075: a port that lost its addresses was never held (fixed)](fixed/6075-a-port-without-addresses-was-never-held.md)
+- [Bug 6076: a session with both families was misread while it was down (fixed)](fixed/6076-a-session-with-both-families-was-misread.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)

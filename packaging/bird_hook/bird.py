@@ -132,7 +132,7 @@ class Bird:
             view.neighbours[name] = session[2]
         for channel in channels:
             for title, way in (("Input", "import"), ("Output", "export")):
-                if not re.search(rf"{title} filter: +{link.symbol(way)}\n", channel):
+                if not re.search(rf"{title} filter: +{link.symbol(way)}\b", channel):
                     view.has_other_filters = True
                     view.fault = f"each channel of {name} needs `{way} filter {link.symbol(way)}`"
             view.channels.append(Channel(

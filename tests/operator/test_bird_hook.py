@@ -144,7 +144,7 @@ def test_a_take_back_restarts_a_session_without_route_refresh_only_twice(tmp_pat
 
 @pytest.mark.parametrize("side", [FAR, NEAR])
 def test_an_igp_that_lists_a_links_own_subnet_does_not_keep_it_open(tmp_path, side):
-    igp = ("protocol ospf v2 inner { tick 3; ipv4 { import all; };"
+    igp = ("protocol ospf v2 inner { tick 8; ipv4 { import all; };"
            ' area 0 { interface "eth*" { stub yes; }; }; }\n')
 
     def is_listed(network):
@@ -158,6 +158,46 @@ def test_an_igp_that_lists_a_links_own_subnet_does_not_keep_it_open(tmp_path, si
         time.sleep(2)  # The survey has then seen it.
         pair.await_answer("status tap0", "open down.*")
         pair.await_answer("hold tap0", "closed down")
+
+
+def test_a_port_that_loses_its_addresses_before_its_sessions_is_held(tmp_path):
+    def in_one_as(text, _):
+        return "protocol direct { ipv4; ipv6; }\n" + text.replace("as 65002", "as 65001").replace(
+            "bfd on;", "hold time 12;")
+
+    with pair_of_birds(tmp_path, in_one_as) as pair:
+        for family in (4, 6):
+            pair.await_used(ALL, family)
+        pair.start_hook()
+        pair.await_answer("status tap0", "open up( tap0_. has no BFD.*)?")
+        pair.ip(NEAR, "address flush dev eth0")
+        pair.await_answer("status tap0", "open down.*")
+        pair.await_answer("hold tap0", "closed down.*")
+
+
+def test_a_session_with_both_families_stays_closed_and_is_held_while_it_is_down(tmp_path):
+    def one_session(text, side):
+        for n in ALL:
+            six = re.search(rf"protocol bgp tap{n}_6 .*(ipv6 {{.*}}; )}}\n", text)
+            channel = six[1].replace("{", f"{{ next hop address {address(side, n, 6)};")
+            text = re.sub(rf"(bgp tap{n}_4 .*)}}\n", rf"\1{channel}}}\n", text.replace(six[0], ""))
+        return text
+
+    with pair_of_birds(tmp_path, one_session) as pair:
+        pair.settings.write_text(re.sub(r', "tap\d_6"', "", pair.settings.read_text()))
+        pair.await_used(ALL, 6)
+        pair.start_hook()
+        pair.await_ready()
+        pair.await_answer("drain tap0", "closed up")
+        for n in (0, 1):
+            pair.birdc(FAR, f"disable tap{n}_4")
+        pair.await_answer("status tap0", "closed down.*")
+        pair.await_answer("hold tap1", "closed down")
+        pair.birdc(FAR, "enable tap0_4")
+        pair.await_answer("status tap0", "closed up.*")
+        pair.birdc(FAR, "disable tap2_4")
+        for family in (4, 6):
+            pair.await_used({0}, family)
 
 
 def test_a_hook_that_could_not_save_a_closing_says_so_before_any_fault(pair):
