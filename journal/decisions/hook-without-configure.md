@@ -27,7 +27,7 @@ The plan was to ask the kernel for both. That is right for "closed", but wrong f
 
 A closed link brings none, and an established session says too little: with IPv6 empty everywhere, the hook would take a link back for nothing, and expose users. So it asks the neighbour to send its routes again, and looks at what comes.
 
-The first version watched BIRD's count of routes received, which includes those that the carrier rejects (bug 6070). No counter tells one `reject` from another. `import keep filtered` would, but every carrier would have to add it. A `print` in the filter would put a full table into the log. So while the hook asks, the closed filter accepts the carrier's routes of that family as unreachable, with the lowest preference and NO_ADVERTISE.
+The first version watched BIRD's count of routes received, which includes those that the carrier rejects (bug 6070). No counter tells one `reject` from another. `import keep filtered` would, but every carrier would have to add it. A `print` in the filter would put a full table into the log. So while the hook asks, the closed filter accepts the carrier's routes of that family as unreachable, with the lowest preference and NO_ADVERTISE. At first such routes made the link look open, and the hook hung up on its warden for nothing; the lab's test of a take-back found that.
 
 A fresh view is not enough against other routes, since a dead link shows none, and they return with it. So the hook remembers, but only what makes it more careful. A first version forgot that at its own restart, when a link's static route had gone but one session had yet to; the test found it.
 

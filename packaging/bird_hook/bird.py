@@ -55,10 +55,14 @@ class View:
         return {each.family for each in self.channels
                 if each.is_up and each.imported and each.family in _FAMILIES}
 
-    @property
-    def is_shut(self) -> bool:
-        return not (self.fault or "open" in self.switches_on
-                    or any(each.imported or each.exported for each in self.channels))
+    def is_shut(self, only_shown: set[str]) -> bool:
+        """What it has imported in those families is known to lead nowhere."""
+        return not (self.fault or "open" in self.switches_on or any(
+            each.exported or (each.imported and each.family not in only_shown)
+            for each in self.channels))
+
+    def has_routes(self, family: str) -> bool:
+        return any(each.imported for each in self.channels if each.family == family)
 
     def received(self, family: str) -> int:
         return sum(each.received for each in self.channels if each.is_up and each.family == family)

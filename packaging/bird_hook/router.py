@@ -8,7 +8,7 @@ import logging
 import math
 import time
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Callable
 
@@ -42,6 +42,8 @@ class _Link:
     # It has been seen closed, and the neighbour will have followed by then.
     closed_from: float = math.inf
     needs_filtering: bool = False
+    # The families in which it has no routes but those that it shows because it was asked.
+    only_shown: set[str] = field(default_factory=set)
     # Every survey since has found it up, and with no hazard.
     harmless_since: float = math.inf
     orders_since_asked: int = 0
@@ -145,6 +147,8 @@ class Router:
             self._doubt(link)
         if not (link.needs_filtering or stale or link.tap in self._unfiltered):
             return self._steer_asking(link, view)
+        if link.needs_filtering:
+            link.only_shown.clear()
         for switch in sorted(misplaced, reverse=True):
             self._bird.set_switch(link.listed, switch, switch in wanted)
         # An earlier run may have ended between a switch and this.
@@ -160,6 +164,9 @@ class Router:
         for family, switch in ASKING.items():
             outage = self._outages.get(family) if link.is_closed else None
             is_wanted = outage is not None and outage.is_asked
+            if not view.has_routes(family):
+                link.only_shown = (link.only_shown | {family} if is_wanted
+                                   else link.only_shown - {family})
             if is_wanted == (switch in view.switches_on):
                 continue
             self._bird.set_switch(link.listed, switch, is_wanted)
@@ -191,13 +198,14 @@ class Router:
     def _is_seen_closed(self, link: _Link, view: View) -> bool:
         interface, now = link.listed.interface, time.monotonic()
         is_due = link.closed_from < math.inf or now > link.changed_at + _LONGEST_CLOSING_SECONDS
-        if link.saved.hazard or not (view.is_shut or is_due):
+        is_shut = view.is_shut(link.only_shown)
+        if link.saved.hazard or not (is_shut or is_due):
             return False
         route = self._kernel.crossing(interface)
         if route and is_due:
             self._set_hazard(link, f"a route to {route.network} has crossed {interface}"
                                    " while it was to be closed")
-        elif route or not view.is_shut:
+        elif route or not is_shut:
             self._doubt(link)
         else:
             settle_seconds = view.is_up * self.settings.settle_ms / 1000

@@ -110,9 +110,9 @@ def test_a_family_that_no_link_brings_neither_stops_a_closing_nor_ends_it(pair):
 def test_a_link_is_taken_back_only_for_routes_that_the_carrier_accepts(pair):
     pair.settings.write_text(pair.settings.read_text().replace('"true"', '"net.len <= 48"'))
     pair.start_hook()
+    pair.await_ready()
     pair.birdc(NEAR, "configure")
     pair.edit(FAR, r"\Z", "protocol static { ipv6; route 2001:db8:ff::/64 blackhole; }\n")
-    pair.await_ready()
     pair.await_answer("drain tap0", "closed up")
     pair.birdc(FAR, "disable own6")
     pair.await_used(set(), 6)
