@@ -161,7 +161,9 @@ def _ip(lab: Lab, router: Host, *words: str) -> list[str]:
 
 def links_in_use(lab: Lab) -> list[set[str]]:
     """The taps in each forwarding table: one set for each router and address family."""
-    tables = (json.loads(run(_ip(lab, router, f"-{family}", "route", "show", "proto", "bird")))
+    # The hook's unreachable routes cross no link.
+    words = "route show proto bird type unicast".split()
+    tables = (json.loads(run(_ip(lab, router, f"-{family}", *words)))
               for router in lab.plan.routers for family in FAMILIES)
     return [{hop["dev"] for entry in table for hop in entry.get("nexthops", [entry])}
             for table in tables]
