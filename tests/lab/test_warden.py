@@ -79,7 +79,7 @@ def test_users_are_served_beside_a_lost_tap_whose_link_outlasts_every_restart(la
 
 def test_a_drain_moves_a_taps_routes_and_is_refused_where_it_cannot(lab):
     await_all_open(lab)
-    drained = ctl(lab, "drain", "tap1", "--wait", 0)
+    drained = ctl(lab, "drain", "tap1", "--wait", 150)
     assert "warden0 keeps the link of tap1 closed" in drained.stdout
     wait_until(lambda: not is_used(lab, "tap1"), "the routes to leave")
     assert ctl(lab, "resume", "tap1").returncode == 0
