@@ -1,4 +1,5 @@
 #include "device/bench.hpp"
+#include "tunnel/peer_table.hpp"
 
 namespace refract::device {
 namespace {
@@ -71,7 +72,7 @@ void play(Reader in) {
   for (const uint16_t port : accepted) {
     device.release(port, bench.now);
   }
-  bench.wait(3min);
+  bench.wait(tunnel::PeerTable::kPeerLife + 30s);
   invariant(bench.streams.empty() && device.next_timer() == kNever, "something is left over");
 }
 

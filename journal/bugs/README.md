@@ -1018,6 +1018,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6060: a stop reset the upload that it had just finished (fixed)](fixed/6060-a-stop-reset-the-upload-that-it-had-finished.md)
 - [Bug 6061: a stop missed three kinds of closed programs' uploads (fixed)](fixed/6061-a-stop-missed-three-kinds-of-uploads.md)
 - [Bugs 6062 and 6063: a relay waited for a site's answer though its own way out worked (fixed)](fixed/6062-a-site-that-ignored-keep-alives-got-no-byte.md)
+- [Bug 6064: a relay that ran from its own folder never read of its removal (fixed)](fixed/6064-a-removed-relay-was-never-told.md)
 - [Bug 6070: a route that the carrier rejects took a link back (fixed)](fixed/6070-a-filtered-route-took-a-link-back.md)
 - [Bug 6071: a passive IGP disarmed the warden (fixed)](fixed/6071-a-passive-igp-disarmed-the-warden.md)
 - [Bug 6072: a warden was ready though its hook could not save (fixed)](fixed/6072-ready-though-the-hook-could-not-save.md)

@@ -2,9 +2,12 @@
 
 import random
 import re
+import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from lab import faults, fleet, session
 from lab.plan import Options
@@ -14,6 +17,7 @@ from lab.traffic.sites import ORIGIN
 from test_stream_ends import PORT, connect, read
 
 CUT_SECONDS = 12
+SOCKETS = ["ss", "-Htnoi", "dport", "=", PORT]
 BODY = random.Random(1).randbytes(400_000)
 POST = b"POST /pay HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s" % (len(BODY), BODY)
 ANSWER = b"HTTP/1.1 204 No Content\r\n\r\n"
@@ -74,15 +78,18 @@ def test_a_firewall_that_refuses_for_a_relay_is_not_taken_for_its_death():
             assert read(program, len(ANSWER))[0] == ANSWER
 
 
+def stall_a_request(lab, relay, program):
+    program.sendall(POST)
+    wait_until(lambda: re.search(r"(?s)persist.*backoff:[2-9]", lab.output(relay, SOCKETS)),
+               "the site's window to stay shut", 60)
+
+
 def test_a_relay_that_reads_of_its_removal_delivers_no_more():
     with session.running("removal", Options(taps=1, relays=2, clients=1)) as lab:
         program, site = connect(lab)
         relay = relay_of(lab, site)
         with program, site:
-            program.sendall(POST)
-            sockets = ["ss", "-Htnoi", "dport", "=", PORT]
-            wait_until(lambda: re.search(r"(?s)persist.*backoff:[2-9]", lab.output(relay, sockets)),
-                       "the site's window to stay shut", 60)
+            stall_a_request(lab, relay, program)
             remove = [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "relay", "remove",
                       relay.name]
             faults.cut(lab, relay)
@@ -90,6 +97,23 @@ def test_a_relay_that_reads_of_its_removal_delivers_no_more():
                                                     text=True).stderr
             lab.output("operator", [*remove, "--force"])
             assert read(program) == (b"", "error")
-            wait_until(lambda: not lab.output(relay, sockets), "the relay to reset the site", 30)
+            wait_until(lambda: not lab.output(relay, SOCKETS), "the relay to reset the site", 30)
             arrived, ending = read(site)
             assert len(arrived) < len(POST) and ending == "error"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 3300: a relay that never reads of its removal goes on delivering")
+def test_no_request_follows_the_error_that_a_forced_removal_gives():
+    with session.running("removal", Options(taps=1, relays=2, clients=1)) as lab:
+        program, site = connect(lab)
+        relay = relay_of(lab, site)
+        with program, site:
+            stall_a_request(lab, relay, program)
+            faults.pause(lab, relay)
+            lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab),
+                                    "relay", "remove", relay.name, "--force"])
+            if read(program) != (b"", "error"):
+                pytest.fail("the removal gave the program no error")
+            arrived = len(site.recv(len(POST), socket.MSG_PEEK))
+            assert len(read(site, arrived + 1)[0]) == arrived

@@ -6,7 +6,7 @@
 
 **Cause.** Only ready streams of the tunnel that still had their program's socket were counted.
 
-**Fix.** The count also has what the tunnel holds of closed streams, a request that wants no answer, and what a direct site has yet to take.
+**Fix.** The count also has what the tunnel holds of closed streams, a closed program's request whose stream is still opening, and what a direct site has yet to take.
 
 **Cost.** A stop also waits for the rest of an upload that its program has aborted.
 

@@ -23,4 +23,4 @@ A tunnel that was given up went on using tokens, which no other relay can greet,
 | The relay's whole machine stands still past the horizon | Its kernel may send before any timer of ours runs |
 | A censor forges TCP's acknowledgements for 16 minutes | This one can be mended, at a price: see [bug 5005](../fixed/5005-a-request-was-done-after-its-error-in-a-one-way-outage.md). Or the client could count its horizon from its last flow that a relay may have taken. Neither was built |
 
-**Tests.** `HeldError.*`. Expected to fail: `AbsenceTest.NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram`, for the half-closed upload.
+**Tests.** `HeldError.*`. Expected to fail: `AbsenceTest.NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram`, for the half-closed upload, and `test_no_request_follows_the_error_that_a_forced_removal_gives`.

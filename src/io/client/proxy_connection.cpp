@@ -81,11 +81,11 @@ void ProxyConnection::handle_event(Kind kind) {
 }
 
 size_t ProxyConnection::unsent_upload() const {
-  if (stream_ && !ready_ && wants_no_answer_) {
-    return std::max<size_t>(program_.backlog(), 1);
+  if (!stream_ || port_) {
+    return 0;
   }
-  const size_t unsent =
-      ready_ && !port_ ? loop_.router().unacknowledged(*stream_) + program_.backlog() : 0;
+  // One that is still opening has at least its request to send.
+  const size_t unsent = (ready_ ? loop_.router().unacknowledged(*stream_) : 1) + program_.backlog();
   if (unsent == 0 || !(has_finished() || program_.broken())) {
     return 0;
   }
