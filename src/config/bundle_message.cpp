@@ -59,7 +59,7 @@ bool take_word(std::string_view& text, std::string_view word) {
   return true;
 }
 
-// Whether a bundle's digits follow a scheme, and no sentence.
+// Whether a bundle's digits may follow a scheme. Some sentences pass too.
 bool begins_a_bundle(std::string_view text) {
   const auto is_long = [](std::string_view run) {
     return run.size() >= kLongRun && std::ranges::all_of(run.substr(0, kLongRun), is_digit);
@@ -202,8 +202,14 @@ std::optional<std::string> bundle_within(std::string_view message) {
       continue;
     }
     std::string_view rest = text;
-    starts.push_back(std::string(scheme).append(take_run(rest)));
-    if (!best_guess) {
+    // Words can be joined into what looks like digits. So without a signature only a long run
+    // shows a link, and the first such start is a better guess than any other.
+    const std::string_view run = take_run(rest);
+    const bool is_link = run.size() >= kLongRun;
+    if (is_link) {
+      starts.push_back(std::string(scheme).append(run));
+    }
+    if (!best_guess || (is_link && starts.size() == 1)) {
       Digits digits(scheme);
       add_whole_lines(digits, rest = text);
       best_guess = digits.line();

@@ -123,6 +123,25 @@ TEST(Invitation, AQuoteOfItsStartIsNoSecondOne) {
               refuses("more than one"));
 }
 
+TEST(Invitation, ASentenceAfterTheProductsNameIsNoSecondOne) {
+  for (const std::string& whole :
+       {sign_invitation(sample(), kSigningKey), sign_bundle(sample(), kSigningKey)}) {
+    const std::string link = whole.substr(0, whole.find('\n')) + "\n";
+    const std::string cut = link.substr(0, 120) + "\n";
+    for (char second = 'a'; second <= 'z'; ++second) {
+      for (const char* more : {"",
+                               "\nand so on for a good many more words than the head of a bundle "
+                               "has digits\nwith no mark between any two of them"}) {
+        const std::string words = fmt::format(
+            "Refract: a{} way to reach the open internet from home{}\n\n", second, more);
+        ASSERT_EQ(bundle_within(words + link), link) << words;
+        ASSERT_EQ(bundle_within(link + words), link) << words;
+        ASSERT_EQ(bundle_within(words + cut), cut) << words;
+      }
+    }
+  }
+}
+
 TEST(Invitation, SaysWhetherItIsCutOffOrAltered) {
   const std::string link = sign_invitation(sample(), kSigningKey);
   for (size_t i = kLinkScheme.size(); i < link.size(); ++i) {
