@@ -180,6 +180,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6222: while taps stall, a rare flow shows an IP ID that no loss explains](open/6222-odd-ip-ids-while-taps-stall.md)
 - [Bug 6223: the rig of `bench stalls` can still lose a few of a tap's frames](open/6223-the-rig-can-still-lose-a-taps-frames.md)
 - [Bug 6240: a made-up address leads to several servers if its name lists others each time (open)](open/6240-a-name-that-lists-one-server-at-a-time.md)
+- [Bug 6260: a page that Chromium saved stays in the desktop's recent files](open/6260-chromiums-saved-pages-stay-in-the-recent-files.md)
 
 ## Fixed
 
@@ -1026,6 +1027,11 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6074: a take-back restarted a session three times (fixed)](fixed/6074-a-take-back-restarted-a-session-three-times.md)
 - [Bug 6075: a port that lost its addresses was never held (fixed)](fixed/6075-a-port-without-addresses-was-never-held.md)
 - [Bug 6076: a session with both families was misread while it was down (fixed)](fixed/6076-a-session-with-both-families-was-misread.md)
+- [Bug 6080: the safe Firefox dropped downloads to the Desktop](fixed/6080-firefox-dropped-downloads-to-the-desktop.md)
+- [Bug 6081: a page that Firefox saved stayed in the desktop's recent files](fixed/6081-firefoxs-saved-pages-stayed-in-the-recent-files.md)
+- [Bug 6082: in Chromium's Guest window, a page started the mail program](fixed/6082-a-guest-window-started-the-mail-program.md)
+- [Bug 6083: a sentence after "Refract:" was taken for a second invitation](fixed/6083-a-sentence-was-taken-for-a-second-invitation.md)
+- [Bug 6086: a restarted Firefox outlived "Erase everything"](fixed/6086-a-restarted-firefox-outlived-the-wipe.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)

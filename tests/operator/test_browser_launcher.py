@@ -67,6 +67,19 @@ def test_a_browser_that_restarts_itself_keeps_its_profile(launch, tmp_path):
     assert launch("firefox").stdout == "user.js\n"
 
 
+def test_a_restarted_browser_is_known_by_its_profiles_resolved_path(launch, tmp_path):
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "my home").symlink_to("disk")
+    (tmp_path / "firefox").write_text("""#!/bin/sh
+        XRE_PROFILE_PATH=$(readlink -f "$3") sh -c 'sleep 3; ls "$REFRACT_DESKTOP/bin"' &""")
+    assert "xdg-open" in launch("--keep-profile", "firefox").stdout
+
+
+def test_firefox_is_told_to_show_its_own_file_dialog(launch, tmp_path):
+    (tmp_path / "firefox").write_text('#!/bin/sh\ncat "$3/user.js"')
+    assert '("widget.use-xdg-desktop-portal.file-picker", 0)' in launch("firefox").stdout
+
+
 def test_a_browser_can_put_no_entry_into_the_desktops_menu(launch, tmp_path):
     (tmp_path / "xdg-desktop-menu").symlink_to("/bin/true")
     (tmp_path / "chromium").write_text("""#!/bin/sh

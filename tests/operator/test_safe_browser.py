@@ -9,6 +9,7 @@ import socketserver
 import subprocess
 import tempfile
 import threading
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -220,6 +221,55 @@ def test_firefox_gives_no_download_to_another_program(user):
                     decodeURIComponent(each.currentURI.ref).endsWith(arguments[0].slice(-4)))""",
                                                                            name), name, PATIENCE)
         assert not user.opened_elsewhere.exists()
+
+
+def test_firefox_saves_a_download_to_the_desktop_if_that_is_its_folder(user):
+    profile, saved = user.home / ".local/share/refract/firefox", user.home / "Desk/leak.txt"
+    for folder in (profile, saved.parent, user.home / ".config"):
+        folder.mkdir(parents=True, exist_ok=True)
+    (user.home / ".config/user-dirs.dirs").write_text('XDG_DESKTOP_DIR="$HOME/Desk"\n')
+    (profile / "prefs.js").write_text('user_pref("browser.download.folderList", 0);\n')
+    user.browse(user.proxy(), "--keep-profile", "firefox", f"{SITE}/?save")
+    wait_until(lambda: saved.exists() and saved.read_text() == "a", "the download", PATIENCE)
+
+
+def test_chromium_opens_no_guests_profile_and_keeps_its_list_of_profiles(user):
+    proxy, profile = user.proxy(), user.home / ".local/share/refract/chromium"
+    profile.mkdir(parents=True)
+    (profile / "Local State").write_text('{"profile":{"marked":1}}')
+    for options in ([], ["--keep-profile"]):
+        browser = user.browse(proxy, *options, "chromium", "--guest", SITE)
+        proxy.await_request("/tried")
+        assert not [*user.memory.glob("*/profile/Guest Profile"), *profile.glob("Guest Profile")]
+        browser.terminate()
+        browser.wait(PATIENCE)
+    stored = json.loads((profile / "Local State").read_text())["profile"]
+    assert (stored["marked"], stored["add_person_enabled"]) == (1, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6260")
+def test_chromium_cannot_reach_the_desktops_portal_whose_dialog_records_names(user):
+    proxy = user.proxy()
+    user.start("dbus-monitor")
+    wait_until(lambda: "NameLost" in user.log.read_text(), "the monitor", PATIENCE)
+    user.browse(proxy, "chromium", SITE)
+    proxy.await_request("/tried")
+    # Once this is mended, nothing comes.
+    for _ in range(PATIENCE):
+        assert "org.freedesktop.portal.Desktop" not in user.log.read_text()
+        time.sleep(1)
+
+
+def test_a_wipe_ends_a_restarted_firefox_whose_profile_lies_behind_a_link(user):
+    (user.top / "disk/firefox").mkdir(parents=True)
+    (user.home / ".local/share").mkdir(parents=True, exist_ok=True)
+    (user.home / ".local/share/refract").symlink_to(user.top / "disk")
+    firefox = subprocess.Popen(["sleep", "600"], start_new_session=True, env={
+        "XRE_PROFILE_PATH": str((user.top / "disk/firefox").resolve())})
+    user.stack.callback(end, firefox)
+    with user.started(before=["env", f"XDG_RUNTIME_DIR={user.memory}", *TODAY]) as (client, url):
+        assert post(url, "wipe")["status"]["state"] == "wiped" and client.wait(PATIENCE) == 0
+    assert firefox.wait(PATIENCE) == -signal.SIGKILL
 
 
 def test_what_chromium_opens_is_named_in_a_notice_that_leads_to_it(user):

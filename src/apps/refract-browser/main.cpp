@@ -52,6 +52,10 @@ void add_fixed_preferences(const io::Path& file, int port) {
   }
   stored.update(
       json::parse('{' + absl::StrJoin(settings("chromium fixed preferences", port), "\n") + '}'));
+  if (file.filename() == "Local State") {
+    stored["profile"].merge_patch(
+        json::parse('{' + settings("chromium new profiles", port).front() + '}'));
+  }
   io::write_file(file, stored.dump());
 }
 

@@ -80,6 +80,13 @@ void erase_safe_browsers() {
       profiles.push_back(folders.back() + "/profile");
     }
   }
+  // A restarted Firefox has resolved the links in its profile's path.
+  for (const std::string& profile : std::vector(profiles)) {
+    std::error_code error;
+    if (const io::Path resolved = std::filesystem::canonical(profile, error); !error) {
+      profiles.push_back(resolved);
+    }
+  }
   // The launcher deletes its temporary folder too, which can make one try here fail.
   for (const Instant deadline = io::now() + kLongestEnd; !folders.empty();) {
     if (io::now() > deadline) {
