@@ -61,18 +61,19 @@ def test_a_program_that_the_browser_has_started_does_not_keep_its_profile(launch
         (tmp_path / "end").touch()
 
 
-def test_a_browser_that_restarts_itself_keeps_its_profile(launch, tmp_path):
-    (tmp_path / "firefox").write_text("""#!/bin/sh
-        XRE_PROFILE_PATH=$3 sh -c 'sleep 3; ls "$XRE_PROFILE_PATH"' &""")
-    assert launch("firefox").stdout == "user.js\n"
-
-
-def test_a_restarted_browser_is_known_by_its_profiles_resolved_path(launch, tmp_path):
+@pytest.mark.parametrize("options", [(), ("--keep-profile",)])
+def test_a_browser_that_restarts_itself_keeps_its_profile_and_desktop(launch, tmp_path, options):
     (tmp_path / "disk").mkdir()
     (tmp_path / "my home").symlink_to("disk")
-    (tmp_path / "firefox").write_text("""#!/bin/sh
-        XRE_PROFILE_PATH=$(readlink -f "$3") sh -c 'sleep 3; ls "$REFRACT_DESKTOP/bin"' &""")
-    assert "xdg-open" in launch("--keep-profile", "firefox").stdout
+    # It resolves the link, as Firefox does. With our pipes open, its first process would not be
+    # waited for, and would seem to run on.
+    (tmp_path / "firefox").write_text(f"""#!/bin/sh
+        XRE_PROFILE_PATH=$(readlink -f "$3") sh -c 'sleep 3
+            ls "$XRE_PROFILE_PATH" "$REFRACT_DESKTOP/bin"; echo ended' >{tmp_path}/seen 2>&1 &""")
+    seen = tmp_path / "seen"
+    launch(*options, "firefox")
+    wait_until(lambda: seen.exists() and "ended" in seen.read_text(), "its end", 120)
+    assert {"user.js", "xdg-open"} <= set(seen.read_text().split())
 
 
 def test_firefox_is_told_to_show_its_own_file_dialog(launch, tmp_path):

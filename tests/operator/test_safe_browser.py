@@ -116,10 +116,13 @@ def user():
     # Chromium's socket needs a short path.
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as top, sealed(), \
             ExitStack() as stack:
-        # A link that leads nowhere, so that what goes around the proxy can be seen leaving.
-        run(["sh", "-ec", """ip link add out type veth peer nowhere; ip link set nowhere up
-            ip link set out arp off up; ip address add 192.0.2.1/24 dev out
-            ip route add default dev out"""])
+        # A link that leads nowhere, so that what goes around the proxy can be seen leaving. An IPv6
+        # address would come a second or two later, and Chromium drops requests at such a change.
+        run(["sh", "-ec", """ip link add out type veth peer nowhere
+            for end in out nowhere; do ip link set $end addrgenmode none; done
+            ip link set nowhere up; ip link set out arp off up
+            ip address add 192.0.2.1/24 dev out; ip route add default dev out"""])
+        wait_until(lambda: run(["ip", "link"]).count("state UP") == 2, "the link", PATIENCE)
         yield User(Path(top), stack)
 
 

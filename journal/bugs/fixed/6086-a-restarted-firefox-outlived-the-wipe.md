@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_wipe_ends_a_restarted_firefox_whose_profile_lies_behind_a_link`, `test_a_restarted_browser_is_known_by_its_profiles_resolved_path`
+**Tests.** `test_a_wipe_ends_a_restarted_firefox_whose_profile_lies_behind_a_link`, `test_a_browser_that_restarts_itself_keeps_its_profile_and_desktop`
