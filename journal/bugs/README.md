@@ -171,6 +171,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5909: packets leave after Disconnect in an outage (open)](open/5909-packets-leave-after-disconnect.md)
 - [Bug 6001: behind a backplane that it knows to be too narrow, a relay still takes flows (open)](open/6001-a-narrow-backplane-hangs-the-flows-it-takes.md)
 - [Bug 6002: one tap's lossy cable makes an idle relay ration other route groups (open)](open/6002-one-lossy-cable-rations-other-groups.md)
+- [Bug 6084: a program can crash if it exits while another thread is in `refract_start`](open/6084-an-exit-during-a-start-crashes.md)
+- [Bug 6085: a forked child keeps the client's connections to decoys open](open/6085-a-fork-keeps-decoy-flows-open.md)
 - [Bug 6100: a firewall that drops at the relay's device ends a stream in 8 s (open)](open/6100-a-drop-at-the-device-ends-a-stream-in-seconds.md)
 - [Bug 6121: relays that have never heard a dead warden leave no witness (open)](open/6121-no-witness-without-any-word.md)
 - [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
