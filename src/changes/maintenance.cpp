@@ -300,6 +300,10 @@ struct Roll : Station {
     if (std::exchange(note.upgrade, upgrade) != upgrade) {
       note.before.clear();
     }
+    // A change since its restart may need another.
+    std::erase_if(note.before, [&](auto& each) {
+      return nodes.contains(each.first) && nodes.at(each.first).awaits_restart;
+    });
     std::string done;
     for (const auto& [name, node] : nodes) {
       done += has_restarted(node)

@@ -31,6 +31,8 @@ struct Note {
 
   // Whether an order to drain or resume is to be carried out. One that is no roll's always is.
   bool allows(const std::string& name, bool drains, bool by_roll);
+  // Once the roll's command has failed for a node, a restart of it is no sign of an upgrade.
+  void forget_command(const std::string& name) { before.erase(name); }
   bool operator==(const Note&) const = default;
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Note, upgrade, before, restarting, drained, unrouted,
                                               tentative)

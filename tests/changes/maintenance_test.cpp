@@ -6,6 +6,7 @@
 #include <random>
 
 #include "changes/station_model.hpp"
+#include "known_bug.hpp"
 
 namespace refract::ctl {
 namespace {
@@ -305,6 +306,45 @@ TEST(Roll, GoesOnWithTheNodeThatItSkipped) {
   station.restarted.clear();
   EXPECT_TRUE(succeeds(station, kByRoutes));
   EXPECT_THAT(station.restarted, ElementsAre("relay2"));
+}
+
+TEST(Roll, AfterASkipRestartsTheNodesThatAChangeHasLeftWaiting) {
+  StationModel station(1, 3);
+  station.machines.at("relay2").is_up = false;
+  EXPECT_THAT(failure_of(station, kInPlace), HasSubstr("relay2: it is down"));
+  station.start("relay2");
+  station.restarted.clear();
+  station.machines.at("relay0").has_old_settings = true;
+  EXPECT_TRUE(succeeds(station, kInPlace));
+  EXPECT_THAT(station.restarted, ElementsAre("relay0", "relay2"));
+}
+
+TEST(Roll, TakesNoRebootAfterAFailedCommandForTheUpgrade) {
+  StationModel station(1, 2);
+  station.command = StationModel::kFailsAtOnce;
+  ASSERT_EQ(failure_of(station, kInPlace), "cut short");
+  station.start("relay0");
+  station.command = StationModel::kSound;
+  EXPECT_TRUE(succeeds(station, kInPlace));
+  EXPECT_THAT(station.restarted, ElementsAre("relay0", "relay1", "tap0"));
+}
+
+TEST(Roll, GoesPastANodeThatStayedDownOnceTheOperatorHasDrainedIt) {
+  StationModel station(1, 3);
+  station.meanwhile = [&] {
+    station.machines.at("relay0").is_up = station.restarted.empty();
+    return false;
+  };
+  ASSERT_THAT(failure_of(station, kInPlace), HasSubstr("stopped at relay0"));
+  station.order("relay0", true);
+  station.carry_out(kInPlace);
+  KNOWN_BUG(6094, { EXPECT_EQ(station.machines.at("tap0").upgrades, 1); });
+}
+
+TEST(Drain, TakesATapWhosePeerIsDownAndUnroutedForTheLast) {
+  StationModel station(2, 1);
+  station.machines.at("tap1") = {.is_up = false, .has_routes = false};
+  KNOWN_BUG(6099, { EXPECT_TRUE(succeeds(station, drain("tap0"))); });
 }
 
 TEST(Roll, GivesAStoppedStationItsNewBackplaneKey) {

@@ -11,6 +11,7 @@ namespace refract::ctl::test {
 
 struct Machine {
   bool is_up = true, is_healthy = true, has_uplink = true, is_outdated = false, has_old_key = false;
+  bool has_old_settings = false;
   // The operator has drained it, and not resumed it.
   bool is_held = false;
   unsigned run = 0, upgrades = 0, deaf_to = 0;
@@ -84,7 +85,7 @@ struct StationModel {
   void start(const std::string& name) {
     Machine& machine = machines.at(name);
     machine.is_up = true;
-    machine.has_old_key = false;
+    machine.has_old_key = machine.has_old_settings = false;
     machine.uptime = 0s;
     ++machine.run;
   }
@@ -165,7 +166,7 @@ struct StationModel {
                      : !status.is_healthy ? NodeState::kStarting
                      : fleet.handoffs     ? NodeState::kReady
                                           : NodeState::kStopped;
-      status.awaits_restart = machine.has_old_key;
+      status.awaits_restart = machine.has_old_key || machine.has_old_settings;
       status.run = std::to_string(machine.run);
       status.uptime = machine.uptime;
       status.passed_trial =
@@ -228,6 +229,7 @@ struct StationModel {
           "detached " + node.name + " in use");
     if (command == kFailsAtOnce || command == kFailsHalfway) {
       machine.is_up = machine.is_up && command == kFailsAtOnce;
+      note.forget_command(node.name);
       return false;
     }
     start(node.name);

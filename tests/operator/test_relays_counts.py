@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 
+from lab.fleet import NO_NAT
+
 
 @pytest.fixture
 def report(ctl):
@@ -43,13 +45,30 @@ def test_a_relay_is_removed_only_once_it_has_nothing_to_deliver(ctl, report):
     report("streams 1")
     assert "relay0 has 1 streams" in ctl("relay", "remove", "relay0", ok=False)
     ctl("drain", "relay0", "--wait=0", ok=False)
-    assert "relay0 has 1 streams" in ctl("set", "relay0", "id", "70", ok=False)
+    moves = [("id", "70"), ("port", "7400"), ("address", "127.0.0.20")]
+    for move in moves:
+        assert "relay0 has 1 streams" in ctl("set", "relay0", *move, ok=False)
     report("streams 0")
     firewall("""table ip wall { chain input { type filter hook input priority 0
                                               ip daddr 198.19.128.1 tcp dport 7300 reject; }; }""")
     assert "relay0 does not answer" in ctl("relay", "remove", "relay0", ok=False)
+    for move in moves:
+        assert "relay0 does not answer" in ctl("set", "relay0", *move, ok=False)
     firewall("delete table ip wall")
     ctl("relay", "remove", "relay0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6091: it need not be draining")
+def test_a_relay_that_is_removed_takes_no_more_streams(ctl):
+    ctl("apply")
+    if ctl.run("relay", "remove", "relay0").returncode == 0:
+        assert "draining" in ctl.page("relay0", "health")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6098: it needs --force")
+def test_a_relay_that_never_ran_is_removed_without_proof(ctl):
+    ctl.run("relay", "add", "typo", "--address", "192.0.2.77", *NO_NAT).check_returncode()
+    ctl("relay", "remove", "typo")
 
 
 def test_status_names_the_tap_to_which_long_datagrams_are_lost(ctl, report):

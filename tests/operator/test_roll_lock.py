@@ -4,6 +4,8 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab.runtime import wait_until
 
 RUNNING = "is still running in this folder"
@@ -33,13 +35,37 @@ def test_no_second_roll_starts_while_the_first_or_its_command_runs(ctl):
     ctl("resume", "tap0")
 
 
-def test_an_old_note_passes_over_no_node(ctl):
-    def roll():
-        return ctl("roll", "false", ok=False)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6096: only `resume` is refused")
+def test_an_edit_does_not_resume_a_node_while_its_command_runs(ctl):
+    began, go = ctl.root / "began", ctl.root / "go"
+    command = f"touch {began}; timeout 300 sh -c 'until [ -e {go} ]; do sleep 0.1; done'; false"
+    ctl.run("set", "tap0", "draining", "true").check_returncode()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(ctl.run, "roll", command)
+        try:
+            wait_until(began.exists, "the command", 120)
+            ctl.fleet.write_text(ctl.fleet.read_text().replace("draining = true", ""))
+            assert RUNNING in ctl("apply", ok=False)
+        finally:
+            go.touch()
 
-    assert "Restarting tap0" in roll()
-    note = ctl.folder / ".roll"
+
+def as_if_restarted_since(note):
     note.write_text(note.read_text().replace('"tap0":["', '"tap0":["an earlier run '))
-    assert "Already restarted by this command: tap0" in ctl("roll", "--wait=1", "false", ok=False)
+
+
+def test_an_old_note_passes_over_no_node(ctl):
+    # It kills the first roll, whose note then stands as if the command had worked.
+    command = f"mkdir {ctl.root / 'once'} && kill -9 $PPID; false"
+    assert "Restarting tap0" in ctl.run("roll", command).stdout
+    note = ctl.folder / ".roll"
+    as_if_restarted_since(note)
+    assert "Already restarted by this command: tap0" in ctl("roll", "--wait=1", command, ok=False)
     os.utime(note, (0, 0))
-    assert "Restarting tap0" in roll()
+    assert "Restarting tap0" in ctl("roll", command, ok=False)
+
+
+def test_a_restart_after_a_failed_command_is_no_upgrade(ctl):
+    for _ in range(2):
+        assert "Restarting tap0" in ctl("roll", "--wait=1", "false", ok=False)
+        as_if_restarted_since(ctl.folder / ".roll")

@@ -48,7 +48,8 @@ io::Descriptor lock_out_rolls(const io::FleetFiles& files) {
 
 // A node's name has no character that a shell would act on. The shell holds the roll's lock, even
 // if the roll is killed, and hands it to nothing that it starts.
-void run_for(const config::Fleet& fleet, const Job& job, const Step& step) {
+void run_for(const io::FleetFiles& files, const Job& job, const Step& step) {
+  const config::Fleet fleet = files.fleet();
   const config::Node node = fleet.node(step.nodes.at(0));
   const bool restarts = step.action == Do::kRestart;
   const std::string detach = fmt::format(
@@ -60,6 +61,10 @@ void run_for(const config::Fleet& fleet, const Job& job, const Step& step) {
                   job.detaches && fleet.role_of(node) == config::Role::kTap ? detach : "true",
                   restarts ? job.command : job.routes);
   if (std::system(script.c_str()) != 0) {
+    if (restarts) {
+      const FolderLock lock(files);
+      edit_note(files, [&](Note& note) { note.forget_command(node.name); });
+    }
     throw Error("stopped at {}, since the command{} failed. The same command goes on from there",
                 node.name, restarts ? "" : " for routes");
   }
@@ -93,7 +98,7 @@ void carry_out(const io::FleetFiles& files, const Job& job) {
       delivered = try_change(files, [](Change&) {});
     } else if (step.action == Do::kRestart || step.action == Do::kRoute ||
                step.action == Do::kUnroute) {
-      run_for(files.fleet(), job, step);
+      run_for(files, job, step);
     }
   }
   require_delivered(delivered || job.kind == Job::kRoll);

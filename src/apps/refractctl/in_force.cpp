@@ -16,12 +16,11 @@ std::optional<config::Node> find_node(const config::Fleet& fleet, const std::str
   return found != nodes.end() ? std::optional(*found) : std::nullopt;
 }
 
+auto place(const config::Node& node) { return std::tuple(node.id, node.address, node.port); }
+
 // Its peers would look for a node at its new place at once, and it moves only when it restarts.
 void require_drained_to_move(const FleetFiles& files, const Change& change,
                              const config::Fleet& fleet) {
-  const auto place = [](const config::Node& node) {
-    return std::tuple(node.id, node.address, node.port);
-  };
   std::map<std::string, config::Node> wanted;
   for (const config::Node& node : fleet.nodes()) {
     wanted[node.name] = node;
@@ -110,14 +109,14 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
   }
 }
 
-// Taps take a relay whose id is not listed for dead, and its users' programs get errors. No byte
-// may follow an error, so the relay must be known to have none left to deliver.
+// Taps take a relay that is not listed where it runs for dead, and its users' programs get errors.
+// No byte may follow an error, so the relay must be known to have none left to deliver.
 void require_relays_done(const FleetFiles& files, const Change& change,
                          const config::Fleet& proposed) {
   const bool may_ask = !names_with_node_keys(files).empty();
   for (const config::Relay& relay : change.in_force.relays) {
-    if (std::ranges::count(proposed.relays, relay.id, &config::Node::id) > 0 ||
-        !may_run(files, relay) || (change.intent.forces && relay.name == change.intent.removes) ||
+    if (std::ranges::count(proposed.relays, place(relay), place) > 0 || !may_run(files, relay) ||
+        (change.intent.forces && relay.name == change.intent.removes) ||
         (may_ask ? io::is_known_down(relay) : relay.draining)) {
       continue;
     }
