@@ -160,7 +160,8 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
     options = replace(options, systems=Options.systems)
     if options.surveyed:
         return surveyed.profiles(lab_name, options)
-    sources = [*ROOT.glob("lab/web/*pp"), *ROOT.glob("lab/traffic/templates/*")]
+    sources = [*ROOT.glob("lab/web/*pp"), *ROOT.glob("lab/traffic/templates/*"),
+               ROOT / "lab/traffic/assets.py"]
     visits, traffic_version = visits_for(options), _digest(sources)
     kind = "chromium-visits" if options.persona == "chromium" else "visits"
     kind = f"busy-{kind}" if options.busy_profiles else kind

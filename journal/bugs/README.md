@@ -1058,3 +1058,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6241: a dangling link among the profiles stopped the start](fixed/6241-a-dangling-profile-stopped-the-start.md)
 - [Bug 6242: a line of spaces ended an `http://` answer's head](fixed/6242-a-line-of-spaces-ended-a-head.md)
 - [Bug 6261: a test of the safe browser could hang, and another proved nothing](fixed/6261-the-browsers-tests-could-hang-or-prove-nothing.md)
+- [Bug 6270: a test with a stored profile depended on when the lab's files were written](fixed/6270-stored-profile-depends-on-file-times.md)

@@ -1,5 +1,6 @@
 """Certificates and static files: made once, then shared by every lab of this checkout."""
 
+import os
 import shutil
 import subprocess
 from functools import cache
@@ -13,7 +14,11 @@ from lab.traffic.sites import DECOYS, EXTRA, LASTING, ORIGIN, SURVEYED, Site
 LAB_WEB = str(BIN / "lab-web")
 
 # Raise the number whenever the content or the certificates change.
-_FOLDER = CACHE / "sites-2"
+_FOLDER = CACHE / "sites-3"
+
+# A file's time is in its ETag, so it changes the lengths of answers. Tests' stored profiles of
+# `news` were recorded with this one.
+_NEWS_WRITTEN = 1_799_600_673
 
 _KEYS = {"rsa": ["rsa:2048"], "ecdsa": ["ec", "-pkeyopt", "ec_paramgen_curve:P-256"]}
 _AUTHORITY = ["basicConstraints=critical,CA:TRUE", "keyUsage=critical,keyCertSign"]
@@ -89,6 +94,8 @@ def _write_files(folder: Path) -> None:
     for site in DECOYS.values():
         if site.static:
             (folder / site.name / "index.html").write_text(f"<title>{site.server_name}</title>\n")
+    for path in (folder / "news").rglob("*"):
+        os.utime(path, (_NEWS_WRITTEN, _NEWS_WRITTEN))
 
 
 def _write_certificates(folder: Path) -> None:
