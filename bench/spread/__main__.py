@@ -13,7 +13,7 @@ from lab import fleet, lifecycle, profiles
 from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import lab_name
-from bench.spread import breakdown, crash, inventory, judge, machine, phases
+from bench.spread import breakdown, crash, inventory, judge, machine, phases, pulse
 from bench.spread.load import Load
 
 
@@ -58,7 +58,9 @@ def _judge(args: argparse.Namespace) -> bool:
     load.print_tables()
     if args.explain:
         start = Load.read(args.results).start
-        breakdown.report(machines, args.results, *(start + second for second in args.explain))
+        since, until = (start + second for second in args.explain)
+        breakdown.report(machines, args.results, since, until)
+        pulse.report(args.results, since, until)
     verdict = judge.judge(machines, args.results, faults)
     found = [*load.figures(), *figures.promises(verdict),
              Figure("datagrams lost between machines", verdict.counts["datagrams_lost"]),

@@ -26,7 +26,7 @@ from lab.plan import Host
 from lab.promises import record, streams
 from lab.routes import Conditions
 from lab.runtime import CORES, ROOT, Lab, in_parallel, lab_name, wait_until
-from bench.spread import clocks, control, crash, routing, usage
+from bench.spread import clocks, control, crash, pulse, routing, usage
 from bench.spread.inventory import CROWD_PROCESSES, UDP_PORTS, Inventory
 from bench.spread.load import Load
 from bench.spread.tables import Tables
@@ -197,6 +197,9 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
                 backplane.recording(lab, lab.dir / "log", [Kind.CLAIM_REPLY, Kind.OWN], 160))
         with confined_to(cores.measured or cores.others):
             in_parallel(lambda node: station.launch(lab, node), nodes)
+        if nodes:
+            pulse.start(lab, nodes[0], cores.measured or cores.others,
+                        start + load.seconds - time.monotonic())
 
         threads = [Thread(target=_sample, args=(lab, cores, stop))]
         threads += [Thread(target=routing.announce, args=(lab, inventory, node, stop))

@@ -7,7 +7,7 @@ from ipaddress import ip_address, ip_network
 import pytest
 
 from bench import crowds
-from bench.spread import breakdown, clocks, crash, inventory
+from bench.spread import breakdown, clocks, crash, inventory, pulse
 from bench.spread.inventory import Inventory
 from bench.spread.load import Load
 from bench.spread.losses import Losses
@@ -135,6 +135,18 @@ def test_the_breakdown_counts_only_the_stretch_that_was_asked_for(tmp_path, caps
     assert "| All that it names | 0.25; 0.25; 0.25; 0.25 | 2.25; 2.25; 2.25; 2.25 |" in said
     assert "| 1 of relay, origin | 30; 30; 30 |" in said
     assert "ms a page on relay, origin: relay 300\n" in said
+
+
+def test_stalls_are_told_by_their_length_on_each_nodes_worst_core(tmp_path, capsys):
+    stalls = [(0, 111, 30), (1, 112, 5), (1, 113, 95), (1, 120, 400)]
+    (tmp_path / "tap0.pulse.log").write_text("".join(json.dumps({
+        "core": core, "start_ns": at * SECOND, "end_ns": at * SECOND + ms * 10**6,
+    }) + "\n" for core, at, ms in stalls))
+    (tmp_path / "relay0.pulse.log").touch()
+    pulse.report(tmp_path, 110, 115)
+    *_, taps, relays = ([cell.split(";")[0] for cell in line.split(" | ")[1:]]
+                        for line in capsys.readouterr().out.strip().splitlines())
+    assert taps == ["2.0", "1.9", "1.9", "1.9", "0.0", "0.0"] and relays == ["0.0"] * 6
 
 
 def paired_cells(folder, cells, relays, users=40):

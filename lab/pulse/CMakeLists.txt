@@ -1,0 +1,1 @@
+refract_program(lab-pulse refract_io_system)
