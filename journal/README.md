@@ -211,6 +211,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 - [Real browsers, before and after the learned forecast](runs/browsers.md)
 - [The fleet in cells, on a cheaper rig](runs/cells-again.md)
+- [The fleet in cells, with its hosts' stalls on record](runs/cells-under-stalls.md)
 - [The fleet in cells, and where its time goes](runs/cells.md)
 - [What final errors and queued paths cost a shard](runs/cost-of-final-errors.md)
 - [What the fixes after 0.3.0 cost: the runs that failed or were spoilt](runs/cost-of-fixes.md)

@@ -36,6 +36,8 @@ struct Intent {
   std::string recounts;
   // That node may go even if it holds a link closed, or may have streams.
   bool forces = false;
+  // It is a step of the roll that holds the lock.
+  bool is_rolls = false;
 };
 
 // Notes what the change refuses, and what it takes back. Throws Error if it would end an opt-out.

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import subprocess
 import shutil
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -141,7 +142,7 @@ def test_a_given_up_relay_is_neither_removed_nor_exported_unheard(ctl, comes_bac
             ctl("apply", "--give-up", "relay0", ok=False)
     if comes_back:
         ctl("apply")
-    ctl("relay", "remove", "relay0")
+    ctl("relay", "remove", "relay0", "--force")
     assert (name in fleet.read_text()) == comes_back
 
 
@@ -186,6 +187,25 @@ def test_a_relay_that_has_another_id_in_a_given_up_branch_keeps_that(ctl):
     for node in ("tap0", "relay0"):
         assert "id = 70" in (ctl.root / node / "fleet.toml").read_text()
     assert name in ctl.handed_out()
+
+
+def test_a_merge_renumbers_no_relay_that_may_still_run(ctl):
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("tap0"):
+        ctl("relay", "add", "far", "--address", "192.0.2.77", *NO_NAT, ok=False)
+    ctl.restore()
+    with ctl.not_reaching("relay0"):
+        ctl("relay", "add", "near", "--address", "198.19.129.9", *NO_NAT, ok=False)
+    assert "Another node has had its id" in ctl.run("recover", "--from=tap0").stdout
+    held = ctl.on_nodes()
+    assert "far does not answer, and may only be cut off" in ctl("apply", ok=False)
+    assert ctl.on_nodes() == held
+    # Its host now says that its daemon has gone.
+    subprocess.run(["nsenter", f"--net=/proc/{ctl.host.pid}/ns/net",
+                    *"ip address add 192.0.2.77/32 dev lo".split()], check=True)
+    ctl("apply")
+    assert 'name = "far"' in (ctl.root / "tap0/fleet.toml").read_text()
 
 
 def forget_revocations(ctl: Operator, *folders: str) -> None:

@@ -47,7 +47,7 @@ def test_an_edit_does_not_drop_a_node_that_is_in_use(ctl: Operator) -> None:
     ctl.fleet.write_text(re.sub(r"\[\[relay\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
     assert "relay0 is in use" in ctl("apply", ok=False)
     assert ctl.on_nodes() == held and (ctl.folder / "keys/node-relay0.key").exists()
-    ctl("relay", "remove", "relay0")
+    ctl("relay", "remove", "relay0", "--force")
     assert not (ctl.folder / "keys/node-relay0.key").exists()
 
 
@@ -102,7 +102,7 @@ def test_a_spare_dials_from_its_hosts_egress_addresses(ctl: Operator) -> None:
 def test_a_restore_does_not_take_a_thief_who_answers_for_the_replacement(ctl: Operator) -> None:
     ctl("apply")
     ctl.back_up()
-    ctl("relay", "remove", "relay0")
+    ctl("relay", "remove", "relay0", "--force")
     ctl("relay", "add", "relay0", "--address=198.19.128.1", ok=False)
     held = files(ctl.root / "relay0")
     ctl.restore()

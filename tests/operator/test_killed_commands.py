@@ -39,7 +39,7 @@ def test_taking_in_a_branch_finishes_after_a_kill(ctl):
 def kill_removal_of_relay_before_it_counts(ctl):
     ctl("relay", "add", "relay9", "--address", "198.19.129.9", *NO_NAT)
     for step in itertools.count(1):
-        assert ctl.killed(step, "relay", "remove", "relay0")
+        assert ctl.killed(step, "relay", "remove", "relay0", "--force")
         if (ctl.folder / ".deletions").exists():
             break
     assert '"relay0"' in (ctl.folder / "fleet.toml").read_text()

@@ -58,11 +58,14 @@ def test_a_relay_is_removed_only_once_it_has_nothing_to_deliver(ctl, report):
     ctl("relay", "remove", "relay0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6091: it need not be draining")
 def test_a_relay_that_is_removed_takes_no_more_streams(ctl):
     ctl("apply")
-    if ctl.run("relay", "remove", "relay0").returncode == 0:
-        assert "draining" in ctl.page("relay0", "health")
+    assert "relay0 is not draining" in ctl("relay", "remove", "relay0", ok=False)
+    with ctl.not_reaching("relay0"):
+        ctl("drain", "relay0", "--wait=0", ok=False)
+    assert "relay0 is not draining" in ctl("relay", "remove", "relay0", ok=False)
+    ctl("drain", "relay0")
+    ctl("relay", "remove", "relay0")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6098: it needs --force")

@@ -4,8 +4,6 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from lab.runtime import wait_until
 
 RUNNING = "is still running in this folder"
@@ -35,7 +33,6 @@ def test_no_second_roll_starts_while_the_first_or_its_command_runs(ctl):
     ctl("resume", "tap0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6096: only `resume` is refused")
 def test_an_edit_does_not_resume_a_node_while_its_command_runs(ctl):
     began, go = ctl.root / "began", ctl.root / "go"
     command = f"touch {began}; timeout 300 sh -c 'until [ -e {go} ]; do sleep 0.1; done'; false"

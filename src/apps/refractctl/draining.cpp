@@ -72,6 +72,7 @@ void run_for(const io::FleetFiles& files, const Job& job, const Step& step) {
 
 void carry_out(const io::FleetFiles& files, const Job& job) {
   Progress progress;
+  const bool rolls = job.kind == Job::kRoll;
   bool delivered = true;
   for (Step step{Do::kWait}; step.action != Do::kEnd;) {
     std::this_thread::sleep_for(250ms);
@@ -92,28 +93,36 @@ void carry_out(const io::FleetFiles& files, const Job& job) {
     fmt::print("{}{}", step.message, step.message.empty() ? "" : "\n");
     std::fflush(stdout);
     if (step.action == Do::kDrain || step.action == Do::kResume) {
-      delivered =
-          set_draining(files, step.nodes, step.action == Do::kDrain, job.kind == Job::kRoll);
+      delivered = set_draining(files, step.nodes, step.action == Do::kDrain, rolls);
     } else if (step.action == Do::kApply) {
-      delivered = try_change(files, [](Change&) {});
+      delivered = try_change(files, [&](Change& change) { change.intent.is_rolls = rolls; });
     } else if (step.action == Do::kRestart || step.action == Do::kRoute ||
                step.action == Do::kUnroute) {
       run_for(files, job, step);
     }
   }
-  require_delivered(delivered || job.kind == Job::kRoll);
+  require_delivered(delivered || rolls);
 }
 
 }  // namespace
 
+void require_no_command_for(const io::FleetFiles& files, const std::string& name) {
+  edit_note(files, [&](const Note& note) {
+    if (note.restarting.contains(name)) {
+      lock_out_rolls(files);
+    }
+  });
+}
+
 bool set_draining(const io::FleetFiles& files, const std::vector<std::string>& names, bool drains,
                   bool by_roll) {
   return try_change(files, [&](Change& change) {
+    change.intent.is_rolls = by_roll;
     edit_note(files, [&](Note& note) {
       for (const std::string& given : names) {
         const std::string name = change.fleet.node(given).name;
-        if (!by_roll && !drains && note.restarting.contains(name)) {
-          lock_out_rolls(files);
+        if (!by_roll && !drains) {
+          require_no_command_for(files, name);
         }
         if (note.allows(name, drains, by_roll)) {
           change.text.set(name, {"draining", fmt::to_string(drains)});

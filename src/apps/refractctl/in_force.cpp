@@ -1,5 +1,6 @@
 #include "apps/refractctl/in_force.hpp"
 
+#include "apps/refractctl/draining.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "apps/refractctl/wardens.hpp"
 #include "config/fleet_releases.hpp"
@@ -109,26 +110,68 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
   }
 }
 
+// As taps may know them. A merge can renumber or leave out a relay of the branch that it gave up.
+std::vector<config::Relay> relays_in_use(const Change& change, const config::Fleet& proposed) {
+  const auto has_moved = [&](const config::Relay& relay) {
+    return std::ranges::any_of(change.nodes, [&](const Holding& held) {
+      const auto own = find_node(held.fleet.value_or(config::Fleet()), relay.name);
+      return held.node.name == relay.name && own &&
+             std::ranges::count(proposed.relays, place(*own), place) > 0;
+    });
+  };
+  std::vector<config::Relay> relays = change.in_force.relays;
+  for (const Holding& held : change.nodes) {
+    if (held.fleet && change.last.given_up.contains(held.state)) {
+      std::ranges::copy_if(held.fleet->relays, std::back_inserter(relays), [&](const auto& relay) {
+        return !change.last.refusals.has_removed(relay) && !has_moved(relay);
+      });
+    }
+  }
+  return relays;
+}
+
+// Its count of streams is of use only once it takes no more.
+std::optional<std::string> why_not_done(const FleetFiles& files, const config::Relay& relay) {
+  if (names_with_node_keys(files).empty() ? relay.draining : io::is_known_down(relay)) {
+    return std::nullopt;
+  }
+  const bool drains = visit(files, {relay}).front().drains();
+  const auto status = ask_counters(files, relay, config::Role::kRelay);
+  if (!status) {
+    return "does not answer, and may only be cut off";
+  }
+  if (status->streams > 0) {
+    return fmt::format("has {} streams", status->streams);
+  }
+  return drains ? std::nullopt : std::optional<std::string>("is not draining");
+}
+
 // Taps take a relay that is not listed where it runs for dead, and its users' programs get errors.
 // No byte may follow an error, so the relay must be known to have none left to deliver.
 void require_relays_done(const FleetFiles& files, const Change& change,
                          const config::Fleet& proposed) {
-  const bool may_ask = !names_with_node_keys(files).empty();
-  for (const config::Relay& relay : change.in_force.relays) {
+  for (const config::Relay& relay : relays_in_use(change, proposed)) {
     if (std::ranges::count(proposed.relays, place(relay), place) > 0 || !may_run(files, relay) ||
-        (change.intent.forces && relay.name == change.intent.removes) ||
-        (may_ask ? io::is_known_down(relay) : relay.draining)) {
+        (change.intent.forces && relay.name == change.intent.removes)) {
       continue;
     }
-    const auto status = ask_counters(files, relay, config::Role::kRelay);
-    if (!status || status->streams > 0) {
+    if (const auto cause = why_not_done(files, relay)) {
       throw Error(
           "{0} {1}, so it could deliver requests after their programs were told that they failed. "
           "Drain it or stop its daemon first. If it is surely off, or stolen, run `refractctl "
           "relay remove {0} --force`",
-          relay.name,
-          status ? fmt::format("has {} streams", status->streams)
-                 : "does not answer, and may only be cut off");
+          relay.name, *cause);
+    }
+  }
+}
+
+// A roll's command restarts its node, which would cut the streams that it had taken meanwhile.
+void require_no_resume_in_a_turn(const FleetFiles& files, const Change& change,
+                                 const config::Fleet& proposed) {
+  for (const config::Node& was : change.in_force.nodes()) {
+    if (const auto now = find_node(proposed, was.name);
+        was.draining && now && !now->draining && !change.intent.is_rolls) {
+      require_no_command_for(files, was.name);
     }
   }
 }
@@ -266,6 +309,7 @@ void require_safe(const FleetFiles& files, const Change& change, const Release& 
   require_drained_to_leave(files, change, proposed);
   require_drained_to_move(files, change, proposed);
   require_relays_done(files, change, proposed);
+  require_no_resume_in_a_turn(files, change, proposed);
   require_sound_wardens(files, change, proposed);
 }
 

@@ -1,4 +1,4 @@
-# Bug 6096: an edit by hand resumes a relay while `roll`'s command runs for it (open)
+# Bug 6096: an edit by hand resumes a relay while `roll`'s command runs for it
 
 **Found by** a tester (a model), who tried to break the fixes to `refractctl`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The guard is in `set_draining`, which an edit does not pass.
 
-**Fix.** None yet. It belongs in `require_safe`.
+**Fix.** `require_safe` refuses any change but the roll's own that ends the drain of a node whose command may be running.
 
 **Cost.** None.
 
-**Test.** `test_an_edit_does_not_resume_a_node_while_its_command_runs`, an expected failure
+**Test.** `test_an_edit_does_not_resume_a_node_while_its_command_runs`
