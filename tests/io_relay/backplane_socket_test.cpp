@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "io/relay/way_out.hpp"
+#include "io/station/backplane_port.hpp"
 #include "io_relay/loopback.hpp"
 
 namespace refract::io {
@@ -40,6 +41,18 @@ TEST(BackplaneSocket, KeepsDatagramsApartOnAWayThatIsNotEthernet) {
     return received.size() >= sent.size();
   });
   EXPECT_EQ(received, sent);
+}
+
+// With a checksum, the receiver's kernel might keep it back. Taps and wardens have the same socket.
+TEST(BackplaneSocket, SendsWithoutAChecksum) {
+  const BackplaneSocket shards(kAnyLoopbackPort);
+  const Descriptor others = bind_backplane(kAnyLoopbackPort);
+  for (const int fd : {shards.fd(), others.get()}) {
+    int has_none = 0;
+    socklen_t size = sizeof has_none;
+    ASSERT_EQ(getsockopt(fd, SOL_SOCKET, SO_NO_CHECK, &has_none, &size), 0);
+    EXPECT_EQ(has_none, 1);
+  }
 }
 
 // On a thread with a network of its own. Both ends of one veth are in it, and the far one has the

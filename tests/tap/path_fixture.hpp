@@ -64,7 +64,12 @@ class Path : public testing::TestWithParam<std::string> {
   }
 
   static void expect_udp_checksum(Bytes frame) {
-    constexpr size_t kAddresses = 26;
+    constexpr size_t kAddresses = 26, kService = 15;
+    // With a checksum, the receiver's kernel might keep it back.
+    if (frame[kService] == backplane::kUrgentService) {
+      EXPECT_EQ(raw::load_be16(&frame[kOuterSize - 2]), 0);
+      return;
+    }
     uint64_t sum = frame::kUdp + frame.size() - (kOuterSize - 8);
     frame.push_back(0);
     for (size_t i = kAddresses; i + 1 < frame.size(); i += 2) {

@@ -3,8 +3,8 @@
 #include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
+#include "io/station/backplane_port.hpp"
 #include "io/station/boot_clock.hpp"
-#include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 #include "io/tap/attachment.hpp"
 #include "io/tap/census_feed.hpp"
@@ -14,16 +14,11 @@ namespace refract::io {
 namespace {
 
 // The daemon only sends on it. XDP takes everything that arrives.
-Descriptor bind_backplane(const config::Tap& self) {
-  Descriptor bound(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
-  const Endpoint endpoint{self.address, self.port};
-  const SocketAddress address = SocketAddress::of(endpoint);
-  checked(bind(bound.get(), &address.any, address.size()), "bind " + endpoint.to_string());
+Descriptor open_backplane(const config::Tap& self) {
+  Descriptor bound = bind_backplane({self.address, self.port});
   const int buffer = 4 << 20;
   checked(setsockopt(bound.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer, sizeof buffer),
           "size a socket's buffer");
-  constexpr int kService = backplane::kUrgentService;
-  checked(setsockopt(bound.get(), SOL_IP, IP_TOS, &kService, sizeof kService), "mark a socket");
   return bound;
 }
 
@@ -46,7 +41,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       record_file_(RecordFile::path_of(files_, self_)),
       devices_(devices_of(self_)),
       lock_(lock_folder(pin_folder)),
-      socket_(bind_backplane(self_)),
+      socket_(open_backplane(self_)),
       maps_(open_maps(pin_folder)),
       programs_(maps_) {
   record_file_.record().set_sides(sides_of(self_, devices_));

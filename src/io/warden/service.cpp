@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "io/station/backplane_port.hpp"
 #include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
@@ -15,14 +16,8 @@ using warden::Link;
 using Routing = warden::LinkStatus::Routing;
 using Ward = warden::Warden::Ward;
 
-Descriptor bind_backplane(const config::Node& self) {
-  Descriptor bound(
-      checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
-  const Endpoint endpoint{self.address, self.port};
-  const SocketAddress address = SocketAddress::of(endpoint);
-  checked(bind(bound.get(), &address.any, address.size()), "listen on " + endpoint.to_string());
-  constexpr int kService = backplane::kUrgentService;
-  checked(setsockopt(bound.get(), SOL_IP, IP_TOS, &kService, sizeof kService), "mark a socket");
+Descriptor open_backplane(const config::Node& self) {
+  Descriptor bound = bind_backplane({self.address, self.port});
   constexpr int kBuffer = 1 << 20;
   checked(setsockopt(bound.get(), SOL_SOCKET, SO_RCVBUF, &kBuffer, sizeof kBuffer),
           "size a socket's buffer");
@@ -48,7 +43,7 @@ WardenService::WardenService(FleetFiles files, std::string_view name, Path hook,
                              const Daemon& daemon)
     : files_(std::move(files)),
       self_(files_.fleet().warden(name)),
-      socket_(bind_backplane(self_)),
+      socket_(open_backplane(self_)),
       hook_(std::move(hook)),
       warden_(files_.fleet(), name, files_.keys_of(files_.fleet(), self_), system_random(), *this) {
   monitor_.emplace(

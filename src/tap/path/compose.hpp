@@ -66,7 +66,8 @@ inline bool turn_into_reset(Host& host, const Endpoint& from, const Endpoint& to
          host.cut_to(layout.ip + size);
 }
 
-// Linux gathers datagrams into one delivery only if they have a checksum.
+// Linux gathers datagrams into one delivery only if they have a checksum. So an urgent one, which
+// must not wait for others, has none.
 inline void store_udp_checksum(Host& host, uint8_t* udp, const BodyRoom& body) {
   using namespace backplane;
   const Header& header = host.scratch.header;
@@ -80,6 +81,8 @@ inline void store_udp_checksum(Host& host, uint8_t* udp, const BodyRoom& body) {
   if (raw::load<uint16_t>(udp + 6) == 0) {
     raw::store(udp + 6, uint16_t{0xffff});
   }
+  raw::store(udp + 6,
+             static_cast<uint16_t>(raw::load<uint16_t>(udp + 6) * !is_urgent(header.kind)));
 }
 
 // Writes the headers of a frame whose body is at kBodyOffset, and padded in `body`. scratch.header

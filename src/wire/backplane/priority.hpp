@@ -7,6 +7,9 @@ namespace refract::backplane {
 // Whether a full link should pass the message ahead of flows' packets. Claims race the decoy, and
 // pings show that a relay lives. A Release must not overtake its flow's last packets, and a Measure
 // times their queue.
+// An urgent datagram also has no UDP checksum, which its MAC makes needless. On a port with a
+// `gro_flush_timeout`, Linux keeps a datagram that has one until its next tick, to join others to
+// it.
 constexpr bool is_urgent(Kind kind) {
   constexpr auto kBit = [](Kind each) { return uint64_t{1} << static_cast<unsigned>(each) % 64; };
   constexpr uint64_t kPatient = kBit(Kind::kEmit) | kBit(Kind::kDiverted) | kBit(Kind::kRelease) |
