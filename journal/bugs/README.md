@@ -158,9 +158,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
 - [Bug 5405: a tap takes fewer shards than it has places (open)](open/5405-a-tap-takes-fewer-shards-than-promised.md)
 - [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
-- [Bug 5600: a tag waits 5 ms on its way to the shard (open)](open/5600-a-tag-waits-for-the-kernels-tick.md)
 - [Bug 5601: a shard takes its host's stalls for load (open)](open/5601-a-shard-takes-stalls-for-load.md)
-- [Bug 5602: a gate that is 10 ms overdue is given up (open)](open/5602-a-stalled-gate-is-given-up.md)
 - [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
 - [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
 - [Bug 5802: with `roots` set, the survey's browser caches nothing (open)](open/5802-the-surveys-browser-caches-nothing.md)
@@ -980,6 +978,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
 - [Bug 5505: with a full log pipe, the client ignored SIGTERM](fixed/5505-a-full-log-pipe-blocked-the-stop.md)
 - [Bug 5506: a download in pieces ignores the budget of ports (fixed)](fixed/5506-a-download-in-pieces-takes-all-ports.md)
+- [Bug 5600: a tag waited 5 ms on its way to the shard (fixed)](fixed/5600-a-tag-waits-for-the-kernels-tick.md)
+- [Bug 5602: a gate that was 10 ms overdue was given up (fixed)](fixed/5602-a-stalled-gate-is-given-up.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
 - [Bug 5701: `RefractHandoffsFall` never fired at Prometheus's default interval](fixed/5701-handoffs-fall-never-fired.md)
 - [Bug 5702: a link that the carrier took back for good was drained again at once (fixed)](fixed/5702-a-link-taken-back-was-drained-again.md)

@@ -72,6 +72,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   struct Following {
     std::unique_ptr<Handoff> handoff;
     Instant deadline;
+    Handoff::Wait wait;
   };
   // The first claim is open, and may have won.
   struct Claiming {

@@ -33,6 +33,8 @@ void Flow::decide(Instant now) {
     notices_.claim(*claim, handoff()->offered_at() + backplane::kStaleGrant, now);
   } else if (const auto* outcome = std::get_if<Outcome>(&decision)) {
     give_up(*outcome, now);
+  } else {
+    following->wait = std::get<Handoff::Wait>(decision);
   }
 }
 
@@ -206,7 +208,9 @@ void Flow::schedule(Instant now) {
   Voice* voice = this->voice();
   ack_leeway_ = is<Speaking>() ? voice->ack_leeway() : 0ns;
   notices_at_ = notices_.next_timer();
-  const Instant own = std::min(std::max(deadline(now), now), notices_at_);
+  const auto* following = std::get_if<Following>(&state_);
+  const Instant due = std::min(deadline(now), following ? following->wait.until : kNever);
+  const Instant own = std::min(std::max(due, now), notices_at_);
   wake_at(voice == nullptr ? own : std::min(own, voice->next_timer()));
 }
 

@@ -74,6 +74,9 @@ TEST_F(HandoffTest, NoClaimGoesToAGateThatHasMissedAPing) {
   rig.silent = {Conversation::kGate};
   rig.wait(2 * backplane::kPingInterval);
   talk.from_client(talk.request());
+  rig.wait(backplane::kSilence - backplane::kPingInterval);
+  EXPECT_EQ(rig.stats()[Outcome::kNoGate], 1) << "no later than a flow that has no offer yet";
+  rig.silent = {};
   expect_plain(Outcome::kNoGate);
 }
 
@@ -84,9 +87,14 @@ TEST_F(HandoffTest, AGateThatStallsBrieflyIsNotGivenUp) {
   rig.silent = {Conversation::kGate};
   rig.wait(2 * backplane::kPingInterval);
   talk.from_client(talk.request());
+  rig.wait(5ms);
+  EXPECT_TRUE(rig.take<Claim>().empty());
   rig.silent = {};
   rig.wait(backplane::kPingInterval);
-  KNOWN_BUG(5602, { EXPECT_EQ(rig.stats()[Outcome::kNoGate], 0); });
+  EXPECT_EQ(rig.stats()[Outcome::kNoGate], 0);
+  ASSERT_FALSE(rig.take<Claim>().empty());
+  talk.answer_claim(Status::kOk);
+  EXPECT_EQ(rig.stats()[Outcome::kWon], 1);
 }
 
 TEST(NarrowBackplane, NoClaimGoesToAGateThatNoFullSegmentReaches) {

@@ -12,6 +12,8 @@ namespace {
 constexpr uint16_t kSilencedBytes = 1024;
 // A tool may send a hello's first bytes well ahead. No whole one is this short.
 constexpr size_t kLeastHello = 76;
+// While the gate is overdue, which it is for less than backplane::kSilence.
+constexpr Duration kLookAgain = 500us;
 
 // The tricks of tools that confuse a censor. The decoy may not get the bytes that we get.
 bool has_odd_segments(const tcp::Trace& trace) {
@@ -211,9 +213,10 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (!notices.settled(now) || copies_.count() < passed_ || !follower_->can_take_over()) {
     return wait();
   }
-  // If the gate has died, an open claim holds the flow back until the taps have inquired.
+  // If the gate has died, an open claim holds the flow back until the taps have inquired. If it has
+  // only stalled, so has the decoy's answer. Its next word or its silence tells which.
   if (context_.port.find(route_.gate)->pings.is_overdue(now)) {
-    return Outcome::kNoGate;
+    return Wait{.until = now + kLookAgain};
   }
   preamble_ = count_preamble(follower_->decoy_bytes(), found_->offer);
   if (!preamble_) {

@@ -32,7 +32,10 @@ struct Takeover {
 // A tagged flow until its claim has won: follows it, finds its offer and says when to claim.
 class Handoff {
  public:
-  struct Wait {};
+  struct Wait {
+    // What it waits for may come with no message about this flow, so it must be asked again then.
+    Instant until = kNever;
+  };
   using Decision = std::variant<Wait, Outcome, backplane::Claim>;
 
   Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
