@@ -20,7 +20,7 @@ from bench.report import Figure, parser, report
 from bench.users import quantile
 from lab import faults
 from lab.plan import Host
-from lab.runtime import CORES
+from lab.runtime import CORES, in_background
 
 # Seconds from the fault. The first few of a round only fill the relays.
 BEGINS, CALM, AROUND, RECOVERED = -24, (-18, -8), (-4, 10), 10
@@ -62,21 +62,14 @@ def _silence(bed: Bed, relay: Host) -> Iterator[None]:
 @contextmanager
 def _stall(bed: Bed, relay: Host) -> Iterator[None]:
     """As on a host that withholds most of its time."""
-    over = threading.Event()
-
-    def withhold() -> None:
+    def withhold(over: threading.Event) -> None:
         while not over.wait(0.008):
             faults.pause(bed.lab, relay)
             time.sleep(0.012)
             faults.resume(bed.lab, relay)
 
-    thread = threading.Thread(target=withhold)
-    thread.start()
-    try:
+    with in_background(withhold):
         yield
-    finally:
-        over.set()
-        thread.join()
 
 
 @contextmanager

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import Iterator
 
 from bench.tap_rig import Rig
+from lab.runtime import in_background
 
 # Long enough for the traffic to have begun.
 LEAD = 0.5
@@ -43,9 +44,9 @@ def upgraded(rig: Rig) -> Iterator[None]:
 @contextmanager
 def slowed(rig: Rig, share: float) -> Iterator[None]:
     """The daemon runs for only that share of the time, about a millisecond at once."""
-    daemon, done = rig.daemon, threading.Event()
+    daemon = rig.daemon
 
-    def throttle() -> None:
+    def throttle(done: threading.Event) -> None:
         while not done.is_set():
             start = time.monotonic()
             time.sleep(0.001)
@@ -53,10 +54,5 @@ def slowed(rig: Rig, share: float) -> Iterator[None]:
             done.wait((time.monotonic() - start) * (1 / share - 1))
             os.kill(daemon, signal.SIGCONT)
 
-    thread = threading.Thread(target=throttle)
-    thread.start()
-    try:
+    with in_background(throttle):
         yield
-    finally:
-        done.set()
-        thread.join()

@@ -8,6 +8,7 @@ import re
 import select
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -84,6 +85,20 @@ def sealed() -> Iterator[None]:
     with _away("unshare"):
         run("ip link set lo up".split())
         yield
+
+
+@contextmanager
+def in_background(*tasks: Callable[[threading.Event], object]) -> Iterator[None]:
+    """Each task has a thread, and must return once its event is set, as the block ends."""
+    over = threading.Event()
+    with ThreadPoolExecutor(max(1, len(tasks))) as pool:
+        running = [pool.submit(task, over) for task in tasks]
+        try:
+            yield
+        finally:
+            over.set()
+    for each in running:
+        each.result()
 
 
 def in_parallel(work: Callable[[Item], Result], items: Iterable[Item],

@@ -15,7 +15,7 @@ from bench.stall_runs.record import Run
 from lab import stalls, station
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST
 from lab.plan import Host, Options
-from lab.runtime import Lab
+from lab.runtime import Lab, in_background
 
 # The slowest pages of a stalled station take over half a minute.
 _PATIENCE_SECONDS = 40
@@ -49,20 +49,13 @@ def near_a_decoy(seed: int, nearest_ms: float) -> ContextManager[PagesRig]:
 @contextmanager
 def _looking(lab: Lab, since: float, rationing: list[float]) -> Iterator[None]:
     """From that calendar time on."""
-    over = threading.Event()
-
-    def look() -> None:
+    def look(over: threading.Event) -> None:
         while not over.wait(max(since - time.time(), _LOOK_EVERY_SECONDS)):
             if series := station.metrics(lab, lab.plan.relays[0]):
                 rationing.append(series["refract_relay_rationing_shards"])
 
-    thread = threading.Thread(target=look)
-    thread.start()
-    try:
+    with in_background(look):
         yield
-    finally:
-        over.set()
-        thread.join()
 
 
 def step(rig: PagesRig, name: str, rate: float, victims: Sequence[Host] = ()) -> Run:
