@@ -171,10 +171,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6002: one tap's lossy cable makes an idle relay ration other route groups (open)](open/6002-one-lossy-cable-rations-other-groups.md)
 - [Bug 6084: a program can crash if it exits while another thread is in `refract_start`](open/6084-an-exit-during-a-start-crashes.md)
 - [Bug 6085: a forked child keeps the client's connections to decoys open](open/6085-a-fork-keeps-decoy-flows-open.md)
-- [Bug 6094: `drain` does not get a roll past a node that stayed down (open)](open/6094-drain-does-not-skip-a-dead-node.md)
 - [Bug 6095: `drain` passes a tap on the way back whose users are quiet (open)](open/6095-drain-passes-quiet-way-back.md)
 - [Bug 6098: a relay that never ran needs `relay remove --force` (open)](open/6098-unexported-relay-needs-force.md)
-- [Bug 6099: `drain` refuses a group's last tap while the other is down and not drained (open)](open/6099-drain-refuses-beside-a-dead-tap.md)
 - [Bug 6100: a firewall that drops at the relay's device ends a stream in 8 s (open)](open/6100-a-drop-at-the-device-ends-a-stream-in-seconds.md)
 - [Bug 6121: relays that have never heard a dead warden leave no witness (open)](open/6121-no-witness-without-any-word.md)
 - [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
@@ -1042,8 +1040,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6091: `relay remove` accepts an idle relay that is not draining](fixed/6091-removed-relay-takes-streams.md)
 - [Bug 6092: a merge of two folders renumbers a relay that is in use](fixed/6092-merge-renumbers-a-relay.md)
 - [Bug 6093: `roll` took a reboot after its failed command for the upgrade](fixed/6093-reboot-counts-as-upgrade.md)
+- [Bug 6094: `drain` does not get a roll past a node that stayed down](fixed/6094-drain-does-not-skip-a-dead-node.md)
 - [Bug 6096: an edit by hand resumes a relay while `roll`'s command runs for it](fixed/6096-edit-resumes-a-relay-under-roll.md)
 - [Bug 6097: after a roll with a skip, the next passed over nodes that awaited a restart](fixed/6097-roll-passes-over-waiting-nodes.md)
+- [Bug 6099: `drain` refuses a group's last tap while the other is down and not drained](fixed/6099-drain-refuses-beside-a-dead-tap.md)
 - [Bug 6101: a stream could stay open after its closer had gone (fixed)](fixed/6101-a-stream-stayed-open-after-its-closer-had-gone.md)
 - [Bug 6120: the hook wrote a file that BIRD could not start with (fixed)](fixed/6120-the-hook-wrote-a-file-that-bird-refuses.md)
 - [Bug 6140: `recover --from` brought a retired station key back (also 6041)](fixed/6140-recover-revived-a-retired-key.md)

@@ -40,12 +40,13 @@ struct Station {
     const auto was = note.before.find(node.name);
     return was != note.before.end() && !node.is_down() && node.run != was->second.first;
   }
-  // A node that the command has left down gets the command again, which may have been mended.
+  // A node that the command has left down gets the command again, which may have been mended,
+  // unless the operator has drained it.
   bool is_due(const NodeStatus& node) const {
     return !progress.left.contains(node.name) && !progress.commanded.contains(node.name) &&
            !has_restarted(node) &&
            !(node.is_down() && note.before.contains(node.name) &&
-             !note.restarting.contains(node.name));
+             (!note.restarting.contains(node.name) || is_operators(fleet.node(node.name))));
   }
   bool is_operators(const Node& node) const {
     return node.draining && !note.drained.contains(node.name);
@@ -94,10 +95,13 @@ struct Rules : Station {
     return when(applies, now - work.since < longest ? Step{meanwhile} : Step{kFail, cause});
   }
   // Whether another tap is meant to serve all its users, and with `is_ready`, whether one does.
+  // A roll waits for one that is down, and a drain does without it.
   bool has_peer(bool is_ready) const {
     return is_tap && std::ranges::any_of(fleet.taps, [&](const config::Tap& other) {
              return other.name != name && covers(other, fleet.tap(name)) && !other.draining &&
-                    !other.only_observes() && (!is_ready || nodes.at(other.name).is_healthy);
+                    !other.only_observes() &&
+                    (is_ready ? nodes.at(other.name).is_healthy
+                              : is_roll || !nodes.at(other.name).is_down());
            });
   }
 

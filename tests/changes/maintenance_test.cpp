@@ -6,7 +6,6 @@
 #include <random>
 
 #include "changes/station_model.hpp"
-#include "known_bug.hpp"
 
 namespace refract::ctl {
 namespace {
@@ -338,13 +337,13 @@ TEST(Roll, GoesPastANodeThatStayedDownOnceTheOperatorHasDrainedIt) {
   ASSERT_THAT(failure_of(station, kInPlace), HasSubstr("stopped at relay0"));
   station.order("relay0", true);
   station.carry_out(kInPlace);
-  KNOWN_BUG(6094, { EXPECT_EQ(station.machines.at("tap0").upgrades, 1); });
+  EXPECT_EQ(station.machines.at("tap0").upgrades, 1);
 }
 
 TEST(Drain, TakesATapWhosePeerIsDownAndUnroutedForTheLast) {
   StationModel station(2, 1);
   station.machines.at("tap1") = {.is_up = false, .has_routes = false};
-  KNOWN_BUG(6099, { EXPECT_TRUE(succeeds(station, drain("tap0"))); });
+  EXPECT_TRUE(succeeds(station, drain("tap0")));
 }
 
 TEST(Roll, GivesAStoppedStationItsNewBackplaneKey) {

@@ -1,4 +1,4 @@
-# Bug 6094: `drain` does not get a roll past a node that stayed down (open)
+# Bug 6094: `drain` does not get a roll past a node that stayed down
 
 **Found by** a tester (a model), who tried to break the fixes to `refractctl`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A drain keeps the entry in `Note::restarting`, so the node is due.
 
-**Fix.** None yet. Erasing that entry would also lift the guard against `resume` while the command runs, so it needs the roll's lock. Bug 6096 has the same guard.
+**Fix.** A node that the command has left down is not due again while the drain is the operator's own. The note's entry stays, and with it the guard against `resume`.
 
-**Cost.** None.
+**Cost.** A node that the operator had drained before the roll gets the same command only once, if that leaves it down. The roll names it at its end.
 
-**Test.** `Roll.GoesPastANodeThatStayedDownOnceTheOperatorHasDrainedIt`, an expected failure
+**Test.** `Roll.GoesPastANodeThatStayedDownOnceTheOperatorHasDrainedIt`

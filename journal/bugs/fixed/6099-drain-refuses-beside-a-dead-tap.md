@@ -1,4 +1,4 @@
-# Bug 6099: `drain` refuses a group's last tap while the other is down and not drained (open)
+# Bug 6099: `drain` refuses a group's last tap while the other is down and not drained
 
 **Found by** a tester (a model), who tried to break the fixes to `refractctl`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `is_alone` counts every tap that is meant to serve, dead or not.
 
-**Fix.** None yet. Draining the dead tap first avoids it.
+**Fix.** For `drain`, a tap that is down is no peer, so the other keeps its routes until its flows have ended. `roll` still takes out no tap beside a dead one.
 
 **Cost.** None.
 
-**Test.** `Drain.TakesATapWhosePeerIsDownAndUnroutedForTheLast`, an expected failure
+**Test.** `Drain.TakesATapWhosePeerIsDownAndUnroutedForTheLast`
