@@ -147,7 +147,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3967: the promise check's new users all went to the emptier relay (open)](open/3967-newcomers-all-went-to-the-emptier-relay.md)
 - [Bug 3968: a plain flow idled for longer than its recorded visit (open)](open/3968-a-plain-flow-outwaited-its-script.md)
 - [Bug 3970: two benchmarks gave worse figures than earlier releases had (open)](open/3970-two-benchmarks-got-worse.md)
-- [Bug 3981: one route group's full link does not make a shard ration (open)](open/3981-one-groups-queue-is-hidden.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
@@ -158,7 +157,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
 - [Bug 5405: a tap takes fewer shards than it has places (open)](open/5405-a-tap-takes-fewer-shards-than-promised.md)
 - [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
-- [Bug 5601: a shard takes its host's stalls for load (open)](open/5601-a-shard-takes-stalls-for-load.md)
 - [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
 - [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
 - [Bug 5802: with `roots` set, the survey's browser caches nothing (open)](open/5802-the-surveys-browser-caches-nothing.md)
@@ -925,6 +923,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3965: a client's repeat just before a renewal ended a long flow (fixed)](fixed/3965-a-repeat-before-a-renewal-ended-a-long-flow.md)
 - [Bug 3969: a destination still got an error for a FIN after an outage of the uplink (fixed)](fixed/3969-a-fin-is-still-lost-after-an-outage.md)
 - [Bug 3980: a visit ended with an alert if its tunnel ended during the claim](fixed/3980-a-tunnel-ends-during-a-claim.md)
+- [Bug 3981: one route group's full link did not make a shard ration](fixed/3981-one-groups-queue-is-hidden.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
 - [Bug 5000: a program closed in a dead uplink, and its site never got the FIN (fixed)](fixed/5000-a-fin-is-lost-in-a-dead-uplink.md)
 - [Bug 5001: a relay with no route lost streams after two minutes, not 15 (fixed)](fixed/5001-a-relay-with-no-route-loses-streams-early.md)
@@ -977,6 +976,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5505: with a full log pipe, the client ignored SIGTERM](fixed/5505-a-full-log-pipe-blocked-the-stop.md)
 - [Bug 5506: a download in pieces ignores the budget of ports (fixed)](fixed/5506-a-download-in-pieces-takes-all-ports.md)
 - [Bug 5600: a tag waited 5 ms on its way to the shard (fixed)](fixed/5600-a-tag-waits-for-the-kernels-tick.md)
+- [Bug 5601: a shard took its host's stalls for load](fixed/5601-a-shard-takes-stalls-for-load.md)
 - [Bug 5602: a gate that was 10 ms overdue was given up (fixed)](fixed/5602-a-stalled-gate-is-given-up.md)
 - [Bug 5700: the hook started BGP sessions that the carrier had shut (fixed)](fixed/5700-the-hook-started-sessions-that-were-shut.md)
 - [Bug 5701: `RefractHandoffsFall` never fired at Prometheus's default interval](fixed/5701-handoffs-fall-never-fired.md)

@@ -69,6 +69,43 @@ With no priority it counted 49 before and 37 now. Those that it printed were new
 On real daemons, `bench surge --users 32 --loads 3 --seconds 70 --speed 0.14 --seed 39804` carried 2.43 pages a second before and 2.14 now, in one run each, with every line echoed in 5 s.
 About 1% of races or fewer were lost in both, so the rule hardly acted. In the second, the shard's own lag refused 9% of the flows.
 
-**The price.** One route group's queue is hidden by the others' prompt watches ([bug 3981](../bugs/open/3981-one-groups-queue-is-hidden.md)). A second reader, a model, saw that.
+**The price.** One route group's queue is hidden by the others' prompt watches ([bug 3981](../bugs/fixed/3981-one-groups-queue-is-hidden.md)). A second reader, a model, saw that.
 A bottleneck that drops watches but never queues them for 10 ms no longer shows here. On the backplane, the meter of its queue still counts each probe that is dropped. A tap with so short a buffer was not tried.
 Seats still come back slowly after they have fallen while few users were busy.
+
+## Lag that stands
+
+That rule left two ways in ([bug 5601](../bugs/fixed/5601-a-shard-takes-stalls-for-load.md)). A stall counted as lag, and the stalls of a relay and of three taps followed each other closely enough to pass for one queue.
+The rule is now the same for both: **a wait is load only while work keeps coming out late.**
+
+- `Lag` takes the lesser of what two looks in a row see, over the time that the shard ran. A stall adds nothing by itself, and catching up counts in full.
+- `StandingQueue` follows each leg to each tap by itself, from pings and tags. A leg has one machine at its end, so its stalls do not add up.
+
+| Option | Verdict |
+|---|---|
+| No pressure while the shard is late but sleeps (the tester's patch) | Withheld time counts as busy, and a shard at half its load is 80% busy. So a stalled shard seems full at a third of its load, and is not forgiven. Not built again |
+| Ask the kernel for the thread's processor time | A guest counts stolen time as its own unless its kernel is built otherwise. Not built |
+| The least lag of an interval, as CoDel has it | A calm shard near its limit catches up between bursts, so it would refuse before it rations. Not built |
+| Two looks, averaged over all time | The stalls diluted the lag, so a stalled shard reached 7 ms and refused every flow just as it began to ration |
+| **Two looks, over the time that it ran** | Chosen |
+
+| This change alone, against d3cbd2e1 | Before | After |
+|---|---|---|
+| Cells, seeds 7601 and 7602: pages a second of 30 | 12.1; 13.6 | 26.1; 27.4 |
+| Median page, s | 15.6; 15.7 | 6.0; 6.0 |
+| Failed pages | 19; 15 | 0; 1 |
+| Real relay stalled, 10 pages a second, seed 7612: carried; median; rationing | 7.0; 8.0 s; 63% | 8.1; 6.7 s; 0 |
+| The same at 8, seed 7611, where neither rations (an earlier draft) | 6.3; 5.2 s | 6.0; 5.7 s |
+
+The real runs are single ones on eight cores, beside compilers. About 40% of flows stay plain before and after, which is what remains of the slowdown.
+
+| `refract-sim --crowd`, seed 7621: pages a second; failed; refused as `overloaded` | Before | After |
+|---|---|---|
+| A slow shard at its load | 5.9; 0; 165 | 6.0; 0; 180 |
+| At three times | 8.8; 0; 278 | 8.4; 0; 54 |
+| The same shard stalled, at its load | 3.0; 0; 29 | 2.8; 0; 12 |
+| Stalled, at three times | 4.7; 22; 828 | 3.1; 0; 62 |
+| A full backplane with no priority, at its load | 6.5; 0; 0 | 6.3; 0; 0 |
+| At three times | 10.7; 0; 0 | 10.7; 0; 0 |
+
+**The price.** A shard that is both stalled and overloaded carries fewer pages than it did when it forgave itself and refused flows instead. Catching up takes longer with every page, well before the shard is full, so the seats settle lower.

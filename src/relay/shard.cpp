@@ -99,7 +99,7 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     return;
   }
   if (message->header.kind == backplane::Kind::kRoom) {
-    if (context_.admission.rations_for_itself()) {
+    if (context_.admission.is_worth_leaving()) {
       context_.seats.note_room_elsewhere(now);
     }
     return;
@@ -109,9 +109,12 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   constexpr Duration kNoQueue = 2ms;
   const bool was_queued =
       !backplane::is_urgent(message->header.kind) && tap.packets.queue() > kNoQueue;
+  const Duration wait = now - tap.to_local(message->header.time) - tap.round_trip / 2;
   // A tap's daemon stamps its datagrams with the time of the hello, and may itself be late.
-  if (message->header.kind < backplane::Kind::kTagged && !was_queued) {
-    backlog_.note(tap.id, now - tap.to_local(message->header.time) - tap.round_trip / 2, now);
+  if (message->header.kind == backplane::Kind::kTagged) {
+    tap.tags.add(wait, now);
+  } else if (message->header.kind < backplane::Kind::kTagged && !was_queued) {
+    backlog_.note(tap.id, wait, now);
   }
   if (message->header.kind != backplane::Kind::kPong) {
     collector_.unpack(*message, tap, now, [&](const backplane::Message& each) {
@@ -174,11 +177,15 @@ void Shard::set_busy(double share) {
   }
 }
 
+Duration Shard::lateness(Instant now) const {
+  const Instant packet_due = std::min(context_.timers.next(), now) + Departures::kLongestLead;
+  return now - std::min({now, ping_at_, packet_due});
+}
+
 void Shard::notice_stall(Instant now) {
+  context_.admission.lag().look(lateness(now), now);
   const Duration stall = now - ping_at_;
   if (stall > backplane::kPingInterval) {
-    context_.admission.add_lag(stall, stall);
-    context_.admission.add_lateness(stall, stall);
     excuse_taps(stall, now);
     context_.group.note_pause(stall, now);
     ping_at_ = now;
@@ -243,12 +250,9 @@ void Shard::review_seats(Instant now) {
 void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
-  const Duration lateness =
-      now - std::min(ping_at_, std::min(context_.timers.next(), now) + Departures::kLongestLead);
-  const Duration lag = std::max(backlog_.take(now), lateness);
-  context_.admission.add_lateness(lateness, backplane::kPingInterval);
-  context_.admission.add_lag(lag, backplane::kPingInterval);
-  if (lag > backplane::kPingInterval) {
+  const Duration backlog = backlog_.take(now);
+  context_.admission.lag().review(backlog);
+  if (std::max(backlog, lateness(now)) > backplane::kPingInterval) {
     excuse_taps(backplane::kPingInterval, now);
   }
   if (settings.is_removed()) {

@@ -49,6 +49,8 @@ class Shard {
  private:
   void list_taps();
   void handle_warden(ByteView datagram, Instant now);
+  // For how long its oldest timer has been due.
+  [[nodiscard]] Duration lateness(Instant now) const;
   void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
   void tell_news(Tap& tap, Instant now);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "known_bug.hpp"
+#include "relay/host.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -249,10 +250,11 @@ TEST_F(AbsenceTest, NorForANewcomerWhoIsRefusedForAnotherCause) {
   connect();
   wait(2min);
   context.admission.set_descriptors(1);
-  context.admission.add_lag(5ms, 1min);
+  Host host(context.admission.lag());
+  host.run(10s, 5ms);
   new_user_asks();
   EXPECT_EQ(resets(), 0) << "the shard is late";
-  context.admission.add_lag(0ms, 1min);
+  host.run(10s);
   context.admission.set_queue(1s);
   new_user_asks();
   EXPECT_EQ(resets(), 0) << "the backplane is full";

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "known_bug.hpp"
+#include "relay/host.hpp"
 #include "relay/rig.hpp"
 #include "wire/backplane/load.hpp"
 
@@ -53,6 +54,7 @@ struct AdmissionTest : testing::Test {
   Stats stats;
   crypto::Random random{1};
   Admission admission{stats, random};
+  Host host{admission.lag()};
   Instant now{100s};
 };
 
@@ -63,7 +65,7 @@ TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
     const std::map<double, Duration> lags{{0.81, 0us},    {0.89, 3900us}, {0.91, 4100us},
                                           {0.94, 5900us}, {0.96, 6100us}, {0.99, 6900us},
                                           {1, 7100us}};
-    admission.add_lag(lags.lower_bound(share)->second, 5s);
+    host.run(5s, lags.lower_bound(share)->second);
   });
 }
 
@@ -79,7 +81,7 @@ TEST_F(AdmissionTest, FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes
   admission.set_busy(0.9);
   admission.surplus_tunnels() = 1000;
   EXPECT_EQ(admission.check_surplus(*settings), std::nullopt);
-  admission.add_lag(5ms, 5s);
+  host.run(5s, 5ms);
   EXPECT_EQ(admission.check_surplus(*settings), Outcome::kOverloaded);
   admission.surplus_tunnels() = 10;
   EXPECT_EQ(admission.check_surplus(*settings), std::nullopt);
@@ -94,25 +96,47 @@ TEST_F(AdmissionTest, SilentTunnelsHoldNoPlaceButAreBounded) {
   EXPECT_EQ(admission.check_tunnel(*settings), Outcome::kTunnelLimit);
 }
 
-// A processor cap looks like sleep.
-TEST_F(AdmissionTest, StallsCountThoughTheShardSeemsIdle) {
-  const auto stall_for = [&](Duration stall, Duration period) {
-    for (int i = 0; i < 50; ++i) {
-      admission.add_lag(0ms, period - stall);
-      admission.add_lag(stall, stall);
-    }
-  };
-  const Outcome why = Outcome::kOverloaded;
-  stall_for(100ms, 1s);
-  EXPECT_EQ(refusals(), Refusals{});
-  EXPECT_TRUE(admission.has_room_for_orphan(*settings));
-  stall_for(50ms, 100ms);
-  EXPECT_EQ(refusals(), Refusals{why});
+// Bug 5601.
+TEST_F(AdmissionTest, StallsAreNoPressureWhileTheShardCatchesUp) {
+  for (const Duration stall : {10ms, 40ms, 200ms}) {
+    host.stall_often(stall, stall * 10 / 3, 0.25);
+    EXPECT_LT(admission.pressure(*settings), 0.4) << stall / 1ms;
+    EXPECT_EQ(refusals(), Refusals{}) << stall / 1ms;
+    EXPECT_TRUE(admission.has_room_for_orphan(*settings));
+  }
+}
+
+TEST_F(AdmissionTest, AStalledShardWithTooMuchToDoRationsBeforeItRefusesEveryFlow) {
+  host.stall_often(40ms, 133ms, 0.55);
   EXPECT_GT(admission.pressure(*settings), 1);
+  EXPECT_EQ(refusals(), Refusals{Outcome::kOverloaded});
+  host.stall_often(40ms, 133ms, 0.75);
+  EXPECT_GT(admission.pressure(*settings), 2);
+}
+
+TEST_F(AdmissionTest, NobodyIsRefusedAfterOneLongStall) {
+  host.run(1s);
+  host.stall(5s);
+  EXPECT_EQ(refusals(), Refusals{});
+  EXPECT_FALSE(admission.is_worth_leaving());
+}
+
+TEST_F(AdmissionTest, AShardThatIsStoppedHalfOfTheTimeLeavesUsersAndOrphansToOthers) {
+  host.stall_often(50ms, 100ms);
+  EXPECT_LT(admission.pressure(*settings), 0.1);
+  EXPECT_TRUE(admission.is_worth_leaving());
+  EXPECT_EQ(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded);
   EXPECT_FALSE(admission.has_room_for_orphan(*settings));
-  stall_for(80ms, 100ms);
-  EXPECT_EQ(refusals(), (Refusals{why, why, why}));
-  admission.add_lag(0ms, 1s);
+  EXPECT_EQ(refusals(), Refusals{}) << "there may be no other";
+}
+
+// A censor could measure its packets' lateness.
+TEST_F(AdmissionTest, AShardThatIsStoppedNearlyAllTheTimeRefusesEveryFlow) {
+  host.stall_often(80ms, 100ms);
+  EXPECT_EQ(refusals().front(), Outcome::kOverloaded);
+  EXPECT_EQ(refusals().back(), Outcome::kOverloaded);
+  EXPECT_FALSE(admission.is_accepting(*settings));
+  host.run(1s);
   EXPECT_EQ(refusals(), Refusals{});
 }
 
@@ -130,9 +154,9 @@ TEST_F(AdmissionTest, ShortOfMemoryLikewise) {
 
 TEST_F(AdmissionTest, AShardThatRationsStillRefusesNewUsersOnceItIsFarBehind) {
   stats.rationing = 1;
-  admission.add_lag(5900us, 5s);
+  host.run(5s, 5900us);
   EXPECT_EQ(admission.check_tunnel(*settings), std::nullopt);
-  admission.add_lag(6100us, 5s);
+  host.run(5s, 6100us);
   EXPECT_EQ(admission.check_tunnel(*settings), Outcome::kOverloaded);
 }
 
@@ -157,16 +181,32 @@ TEST_F(AdmissionTest, AShardThatIsBusyWithHalfOfWhatFillsItHasRoomForOthersUsers
   EXPECT_LT(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded - 1);
 }
 
-TEST_F(AdmissionTest, OnlyAShardWhoseTimersAreLateThoughItSleepsIsStalled) {
+TEST_F(AdmissionTest, AStalledShardGreetsADeadRelaysUsersAndAnOverworkedOneDoesNot) {
+  const Endpoint decoy{address("198.18.4.1"), 443};
   admission.surplus_tunnels() = 10;
-  admission.add_lag(6ms, 5s);
-  EXPECT_FALSE(admission.is_stalled()) << "that may be a full link";
-  admission.add_lateness(6ms, 5s);
-  EXPECT_TRUE(admission.is_stalled());
-  EXPECT_EQ(admission.check_surplus(*settings, true), std::nullopt) << "a dead relay's users ask";
-  admission.set_busy(0.9);
+  host.run(10s, 8ms);
   EXPECT_FALSE(admission.is_stalled());
+  EXPECT_EQ(admission.check_flow(*settings, decoy, true), Outcome::kOverloaded);
   EXPECT_EQ(admission.check_surplus(*settings, true), Outcome::kOverloaded);
+  host.stall_often(80ms, 100ms);
+  EXPECT_TRUE(admission.is_stalled());
+  EXPECT_EQ(admission.check_flow(*settings, decoy, true), std::nullopt);
+  EXPECT_EQ(admission.check_surplus(*settings, true), std::nullopt);
+}
+
+TEST_F(AdmissionTest, DatagramsThatKeepWaitingArePressure) {
+  for (int i = 0; i < 200; ++i) {
+    host.run(10ms);
+    admission.lag().review(i % 4 == 0 ? 40ms : 0ms);
+  }
+  EXPECT_EQ(admission.pressure(*settings), 0) << "the backplane stalls";
+  Lag lag;
+  for (Instant at = now; at < now + 2s; at += 15ms) {
+    lag.look(0s, at);
+    lag.review(6ms);
+  }
+  admission.lag() = lag;
+  EXPECT_GT(admission.pressure(*settings), 1);
 }
 
 TEST_F(AdmissionTest, AShardThatRationsForItsOwnLatenessIsCrowdedThoughItSeemsIdle) {
@@ -177,7 +217,7 @@ TEST_F(AdmissionTest, AShardThatRationsForItsOwnLatenessIsCrowdedThoughItSeemsId
   stats.rationing = 1;
   admission.set_queue(30ms);
   EXPECT_EQ(step(), 0) << "other shards have the same backplane";
-  admission.add_lag(2ms, 10s);
+  host.run(10s, 2ms);
   EXPECT_EQ(step(), backplane::Load::kCrowded);
   stats.rationing = 0;
   EXPECT_EQ(step(), 0);

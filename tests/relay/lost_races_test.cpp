@@ -5,19 +5,20 @@
 #include <map>
 
 #include "crypto/random.hpp"
-#include "known_bug.hpp"
+#include "relay/taps/standing_queue.hpp"
 
 namespace refract::relay {
 namespace {
 
 struct LostRacesTest : testing::Test {
-  LostRacesTest() { races.add(false, 1ms, now); }
+  LostRacesTest() { races.add(false, 1ms, false, now); }
 
   // A handoff every 10 ms. Returns the mean pressure.
   double run(Duration span, double lost, Duration watch, double load = 1) {
     double sum = 0;
     for (const Instant end = now + span; now < end; now += 10ms) {
-      races.add(random.unit() < lost, watch, now);
+      queue.add(watch - 1ms, now);
+      races.add(random.unit() < lost, watch, queue.stood_at() == now, now);
       sum += review(load);
     }
     return sum * 10ms / span;
@@ -29,6 +30,7 @@ struct LostRacesTest : testing::Test {
   }
 
   LostRaces races;
+  StandingQueue queue;
   crypto::Random random{1};
   Instant now{100s};
   uint64_t bytes = 0;
@@ -48,10 +50,11 @@ TEST_F(LostRacesTest, AQueueThatStandsOnlyPartOfTheTimeCounts) {
   std::multimap<Instant, std::pair<Duration, Instant>> ends;
   for (const Instant end = now + 10s; now < end; now += 10ms) {
     const Duration watch = now.time_since_epoch() % 1s < 400ms ? 30ms : 1ms;
+    queue.add(watch - 1ms, now);
     ends.insert({now + watch + 150ms * random.below(100) / 100, {watch, now + watch}});
     for (; !ends.empty() && ends.begin()->first <= now; ends.erase(ends.begin())) {
       const auto [its_watch, stored] = ends.begin()->second;
-      races.add(its_watch > 1ms, its_watch, stored);
+      races.add(its_watch > 1ms, its_watch, queue.stood_at() >= stored - its_watch, stored);
     }
     review();
   }
@@ -62,10 +65,11 @@ TEST_F(LostRacesTest, AQueueThatStandsOnlyPartOfTheTimeCounts) {
 TEST_F(LostRacesTest, AQueueOfOneRouteGroupCounts) {
   for (const Instant end = now + 10s; now < end; now += 10ms) {
     const bool is_of_group = random.unit() < 0.3;
-    races.add(is_of_group, is_of_group ? 20ms : 1ms, now);
+    queue.add(19ms, now);
+    races.add(is_of_group, is_of_group ? 20ms : 1ms, is_of_group && queue.stood_at() == now, now);
     review();
   }
-  KNOWN_BUG(3981, { EXPECT_GT(races.pressure(), 1.2); });
+  EXPECT_GT(races.pressure(), 1.2);
 }
 
 // As with a decoy that is too near, or a client that wants to make a shard ration.
@@ -78,7 +82,8 @@ TEST_F(LostRacesTest, NorIfStallsLostThem) {
     double most = 0;
     for (const Instant end = now + 12s; now < end; now += 10ms) {
       const Duration wait = std::max(stall - now.time_since_epoch() % (3 * stall), 0ns);
-      races.add(wait > 5ms, wait + 1ms, now + wait);
+      queue.add(wait, now + wait);
+      races.add(wait > 5ms, wait + 1ms, queue.stood_at() >= now, now + wait);
       most = std::max(most, review());
     }
     EXPECT_LT(most, 0.2) << stall / 1ms << " ms";

@@ -97,8 +97,23 @@ TEST_F(HandoffTest, ABusyShardTakesANewUserAndSaysThatItIsCrowded) {
   EXPECT_EQ(backplane::Load::unpack(rig.last_ping[1].load).step, backplane::Load::kCrowded);
 }
 
+// Bug 5601.
+TEST_F(HandoffTest, AShardThatItsHostStopsFeelsNoPressureAndTakesNewUsers) {
+  for (int i = 0; i < 50; ++i) {
+    rig.wait(40ms);
+    rig.now += 55ms;
+  }
+  rig.wait(1ms);
+  EXPECT_LT(rig.stats().pressure, 0.5);
+  talk.hello();
+  EXPECT_EQ(rig.stats().flows, 1);
+}
+
 TEST_F(HandoffTest, ALateShardTakesNoNewUserAndSaysSo) {
-  rig.now += 500ms;
+  for (int i = 0; i < 20; ++i) {
+    rig.now += 40ms;
+    rig.wait(0ms);
+  }
   rig.wait(1ms);
   talk.hello();
   EXPECT_EQ(rig.stats()[Outcome::kOverloaded], 1);

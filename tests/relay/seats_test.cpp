@@ -130,22 +130,24 @@ TEST_F(SeatsTest, AUserWithNoStreamKeepsItsPlaceOnlyWhileItStaysInTouch) {
   EXPECT_EQ(has_left.turns, 0);
 }
 
-TEST_F(SeatsTest, AHostsStallsTakeNobodysLargeSeat) {
+TEST_F(SeatsTest, AShardThatItsHostStopsSendsAwayThoseWhoHaveNotBegunAPage) {
   scarce = Seats::Scarce::kPunctuality;
-  add_users(12);
-  run(5s, [] { return 1.7; });
-  KNOWN_BUG(5601, { EXPECT_EQ(users[0].seat_size(), Size::kLarge); });
+  add_users(2);
+  run(5s, [] { return 0; });
+  EXPECT_EQ(users[0].seat_size(), Size::kLarge);
+  EXPECT_FALSE(seats.is_better_off_elsewhere(users[0], now));
+  seats.note_room_elsewhere(now);
+  users[1].used.has_backlog = true;
+  EXPECT_TRUE(seats.is_better_off_elsewhere(users[0], now));
+  EXPECT_FALSE(seats.is_better_off_elsewhere(users[1], now));
 }
 
-TEST_F(SeatsTest, AShardThatItsHostStopsServesItsLineAndSendsOthersAway) {
+TEST_F(SeatsTest, AShardThatItsHostStopsStillRationsUnderPressure) {
   scarce = Seats::Scarce::kPunctuality;
   add_users(12);
   run(30s, [] { return 1.7; });
-  EXPECT_GE(std::ranges::min_element(users, {}, &User::turns)->turns, 3);
-  const User& idle = users.emplace_back(seats);
-  EXPECT_FALSE(seats.is_better_off_elsewhere(idle, now));
-  seats.note_room_elsewhere(now);
-  EXPECT_TRUE(seats.is_better_off_elsewhere(idle, now));
+  EXPECT_LE(seats.large(), 2);
+  EXPECT_GE(seats.in_line(), 10);
 }
 
 TEST_F(SeatsTest, TheWaitThatIsToldIsAboutRight) {

@@ -1,7 +1,5 @@
 #include "relay/handoff/admission.hpp"
 
-#include <cmath>
-
 #include "relay/egress/uplink.hpp"
 #include "wire/backplane/load.hpp"
 
@@ -18,11 +16,11 @@ constexpr double kFullForBuffers = 0.75;
 constexpr double kFullForWaitingStreams = 0.6;
 // Only flows can empty buffers and end streams, so they may always have this much.
 constexpr double kMemoryKeptForFlows = 0.1;
-constexpr Duration kLagMemory = 500ms;
 // Up to here few claims lose their race, and a refused flow costs more than a late one: its client
 // opens another.
 constexpr Duration kTolerableLag = 4ms;
 constexpr Duration kLagForLargeSeats = 6ms;
+// A censor could tell such late packets from a decoy's, so here stalls count too.
 constexpr Duration kHopelessLag = 7ms;
 // Visits come in bursts, so a link with a shorter queue is idle much of the time.
 constexpr Duration kTolerableQueue = 20ms;
@@ -32,8 +30,6 @@ constexpr double kPressureForSmallSeats = 1.5;
 // A shard that rations keeps its pressure above this, if it is its own resources that are short.
 constexpr double kStrained = 0.4;
 constexpr Duration kStrainMemory = 5s;
-// A stall loses every race while it lasts, however long that is. So it counts as this much lag.
-constexpr Duration kMaxLagSample = 10ms;
 // Anyone can claim to have had a tunnel, so those who do get little of what is kept for light
 // users.
 constexpr size_t kFlowsPerSurplusTunnel = 16;
@@ -62,24 +58,11 @@ Duration cost_of_tunnel(const Settings& settings) {
   return Duration(1min) / static_cast<int64_t>(per_minute);
 }
 
-void add_to_mean(Duration& mean, Duration lag, Duration lasting) {
-  const double weight = 1 - std::exp(-lasting / (1.0 * kLagMemory));
-  mean += std::chrono::duration_cast<Duration>(weight * (std::min(lag, kMaxLagSample) - mean));
-}
-
 }  // namespace
 
-void Admission::add_lag(Duration lag, Duration lasting) { add_to_mean(lag_, lag, lasting); }
+bool Admission::is_stalled() const { return lag_.lasting_stalls() > kTolerableLag; }
 
-void Admission::add_lateness(Duration lateness, Duration lasting) {
-  add_to_mean(lateness_, lateness, lasting);
-}
-
-bool Admission::is_stalled() const {
-  // Time that is withheld counts as busy. A shard that its own work makes late never sleeps.
-  constexpr double kStillSleeps = 0.88;
-  return lateness_ > kTolerableLag / 2 && busy_ < kStillSleeps;
-}
+bool Admission::is_hopelessly_late() const { return lag_.with_stalls() > kHopelessLag; }
 
 void Admission::review(const Settings& settings, Instant now) {
   reviewed_at_ = now;
@@ -111,7 +94,7 @@ double Admission::descriptors(const Settings& settings, Held held) const {
 // pages that fill it. The cube fits the measured curve: journal/decisions/waiting-pages.md.
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
-                  std::max({lag_ > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings),
+                  std::max({lag_.own() > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings),
                             memory(settings), descriptors(settings),
                             part(places_taken(), settings.share(settings.self().max_tunnels))}));
 }
@@ -120,7 +103,7 @@ std::pair<double, Outcome> Admission::worst(const Settings& settings, Held held)
   const auto of_share = [](double share) {
     return std::max(share - kAmple, 0.0) / (kShort - kAmple);
   };
-  return std::max({std::pair(lag_ / (1.0 * kTolerableLag), Outcome::kOverloaded),
+  return std::max({std::pair(lag_.own() / (1.0 * kTolerableLag), Outcome::kOverloaded),
                    std::pair(of_share(flows(settings)), Outcome::kFlowLimit),
                    std::pair(of_share(memory(settings, held)), Outcome::kMemoryLimit)});
 }
@@ -133,8 +116,8 @@ bool Admission::lacks_room(const Settings& settings) const {
   return std::max(flows(settings), memory(settings)) > kShort || queue_ > kTolerableQueue;
 }
 
-bool Admission::rations_for_itself() const {
-  return stats_.rationing > 0 && reviewed_at_ < strained_at_ + kStrainMemory;
+bool Admission::is_worth_leaving() const {
+  return is_stalled() || (stats_.rationing > 0 && reviewed_at_ < strained_at_ + kStrainMemory);
 }
 
 uint32_t Admission::rank(const Settings& settings) const {
@@ -147,8 +130,7 @@ uint32_t Admission::rank(const Settings& settings) const {
   const uint32_t misses =
       settings.misses().digits(reviewed_at_) + moved + handicap_of(stats_.outage);
   // A full backplane does not count. It is most likely full for the other shards too.
-  const double share =
-      stats_.outage == Outage::kUplink || rations_for_itself() ? 1 : load(settings);
+  const double share = stats_.outage == Outage::kUplink || is_worth_leaving() ? 1 : load(settings);
   const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);
   return Load{step, static_cast<uint32_t>(tunnels), misses}.pack();
 }
@@ -161,7 +143,7 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
     return Outcome::kStopped;
   }
   // A dead relay's users learn of its death only from us.
-  if (lag_ > kHopelessLag && !(is_spare && is_stalled())) {
+  if (is_spare ? lag_.own() > kHopelessLag : is_hopelessly_late()) {
     return Outcome::kOverloaded;
   }
   if (!is_spare && (flows(settings) >= 1 || stats_.entries >= most_entries(settings))) {
@@ -184,7 +166,7 @@ std::optional<Outcome> Admission::check_large_seat(const Settings& settings) con
   if (memory(settings) > kFullForLargeSeats) {
     return Outcome::kMemoryLimit;
   }
-  return lag_ > kLagForLargeSeats ? std::optional(Outcome::kOverloaded) : std::nullopt;
+  return lag_.own() > kLagForLargeSeats ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_surplus(const Settings& settings,
@@ -203,7 +185,7 @@ std::optional<Outcome> Admission::check_strain(const Settings& settings) const {
   if (memory(settings) > kShort) {
     return Outcome::kMemoryLimit;
   }
-  return lag_ > kTolerableLag && !is_stalled() ? std::optional(Outcome::kOverloaded) : std::nullopt;
+  return lag_.own() > kTolerableLag ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool replaces_one) const {
@@ -231,6 +213,9 @@ std::optional<Outcome> Admission::check_own_room(const Settings& settings, bool 
   }
   if (descriptors(settings, held) > kCrowded) {
     return Outcome::kDescriptorLimit;
+  }
+  if (is_hopelessly_late()) {
+    return Outcome::kOverloaded;
   }
   const auto [pressure, cause] = worst(settings, held);
   // It may be what can give way that has left no large seat.
@@ -316,7 +301,8 @@ std::optional<Outcome> Admission::charge_source(const Settings& settings, const 
 }
 
 bool Admission::has_room_for_orphan(const Settings& settings) const {
-  return lag_ <= kTolerableLag && has_entry_for_dead_relay(settings);
+  return lag_.own() <= kTolerableLag && !is_stalled() && !is_hopelessly_late() &&
+         has_entry_for_dead_relay(settings);
 }
 
 size_t& Admission::flows_to(const Settings& settings, const Endpoint& decoy) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "crypto/random.hpp"
+#include "relay/handoff/lag.hpp"
 #include "relay/handoff/lost_races.hpp"
 #include "relay/rate_limit.hpp"
 #include "relay/settings.hpp"
@@ -42,10 +43,7 @@ class Admission {
   void set_queue(Duration queue) { queue_ = queue; }
   // The pressure has lasted though next to no large seat is left.
   void set_full_of_chats(bool is_full) { is_full_of_chats_ = is_full; }
-  // For `lasting`, work waited `lag` before the shard came to it.
-  void add_lag(Duration lag, Duration lasting);
-  // The same for its timers alone, which no link can delay.
-  void add_lateness(Duration lateness, Duration lasting);
+  Lag& lag() { return lag_; }
   LostRaces& races() { return races_; }
 
   // Call it many times a second.
@@ -53,15 +51,16 @@ class Admission {
 
   // From 0 to 1: the scarcest of time, flows, tunnels, memory and descriptors.
   [[nodiscard]] double load(const Settings& settings) const;
-  // The worst of lag, flows, memory, lost races and the backplane's queue. It is 0 while there is
-  // ample room, and 1 where users begin to suffer.
+  // The worst of what fewer turns would relieve: its own lag, flows, memory, races lost in a queue,
+  // and the backplane's queue. It is 0 while there is ample room, and 1 where users begin to
+  // suffer.
   [[nodiscard]] double pressure(const Settings& settings) const;
   // Whether the pressure would be over 1 with no lag.
   [[nodiscard]] bool lacks_room(const Settings& settings) const;
-  // It is late though it has time to sleep, so its host is stopping it.
+  // Its host has been stopping it for much of the last seconds.
   [[nodiscard]] bool is_stalled() const;
-  // What is short is its own, so another shard may have room.
-  [[nodiscard]] bool rations_for_itself() const;
+  // It is stalled, or rations for a shortage of its own, so another shard may do better.
+  [[nodiscard]] bool is_worth_leaving() const;
   // Taps give a new tunnel to a shard of low rank.
   [[nodiscard]] uint32_t rank(const Settings& settings) const;
 
@@ -144,6 +143,7 @@ class Admission {
                                                  Held held = Held::kNow) const;
   // A shortage of memory or time alone.
   [[nodiscard]] std::optional<Outcome> check_strain(const Settings& settings) const;
+  [[nodiscard]] bool is_hopelessly_late() const;
   [[nodiscard]] size_t most_entries(const Settings& settings) const;
   [[nodiscard]] bool has_entry_for_dead_relay(const Settings& settings) const;
   [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_ - inherited_flows_; }
@@ -173,9 +173,7 @@ class Admission {
   double busy_ = 0;
   size_t descriptors_ = INT32_MAX;
   bool is_full_of_chats_ = false;
-  // The mean over the last half second or so.
-  Duration lag_{};
-  Duration lateness_{};
+  Lag lag_;
   Duration queue_{};
   LostRaces races_;
   absl::node_hash_map<std::string, size_t> decoy_flows_;

@@ -37,6 +37,7 @@ Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto
       tag_secret_(tag_secret),
       from_token_(tagged.from_token != 0),
       is_spare_(is_spare),
+      client_(tagged.flow.key.client.address),
       syn_(tagged.syn),
       hello_wait_(tagged.hello_wait_us * 1us),
       route_{.decoy = tagged.flow.key.decoy.address, .up_tap = up_tap.id},
@@ -234,8 +235,12 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
 }
 
 Outcome Handoff::end_race(Outcome outcome) {
-  const Duration watch = std::max(watched_at_ - arrival(follower_->trace(), kLeastHello), 0ns);
-  context_.admission.races().add(outcome != Outcome::kWon, watch, watched_at_);
+  const Instant hello = arrival(follower_->trace(), kLeastHello);
+  const bool met_queue =
+      std::ranges::any_of(context_.group.needed_for(client_, route_.gate),
+                          [&](const Tap* tap) { return tap->queued_at() >= hello; });
+  context_.admission.races().add(outcome != Outcome::kWon, std::max(watched_at_ - hello, 0ns),
+                                 met_queue, watched_at_);
   return outcome;
 }
 

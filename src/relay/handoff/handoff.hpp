@@ -87,6 +87,7 @@ class Handoff {
   crypto::Key tag_secret_;
   bool from_token_;
   bool is_spare_;
+  IpAddress client_;
   backplane::Passed syn_;
   Duration hello_wait_;
   Route route_;

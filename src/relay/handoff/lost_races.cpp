@@ -6,9 +6,6 @@ namespace refract::relay {
 namespace {
 
 constexpr Duration kSlow = 2ms;
-// A queue stands if every watch has been `kQueued` late for `kStanding`.
-constexpr Duration kQueued = 10ms;
-constexpr Duration kStanding = 25ms;
 // On a full link most losses are in such a queue, and on a stalling host fewer than one in ten.
 constexpr double kMostLostForOneInQueue = 3;
 constexpr Duration kMemory = 1s;
@@ -26,17 +23,12 @@ constexpr double kLight = 0.4;
 
 }  // namespace
 
-void LostRaces::add(bool is_lost, Duration watch, Instant stored) {
-  calm_watch_.add(watch, stored);
-  const Duration late = watch - calm_watch_.value(watch);
+void LostRaces::add(bool is_lost, Duration watch, bool met_queue, Instant now) {
+  calm_watch_.add(watch, now);
   races_ += 1;
-  lost_ += is_lost && late > kSlow ? 1 : 0;
-  if (late <= kQueued) {
-    unqueued_at_ = std::max(unqueued_at_, stored);
-    queued_since_ = queued_since_ > stored ? queued_since_ : kNever;
-  } else if (stored > unqueued_at_) {
-    queued_since_ = std::min(queued_since_, stored);
-    lost_in_queue_ += is_lost && stored - queued_since_ >= kStanding ? 1 : 0;
+  if (is_lost && watch - calm_watch_.value(watch) > kSlow) {
+    lost_ += 1;
+    lost_in_queue_ += met_queue ? 1 : 0;
   }
 }
 

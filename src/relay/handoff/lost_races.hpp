@@ -10,14 +10,12 @@ namespace refract::relay {
 // Rationing cures only losses that come with load. So a loss counts only if the station itself was
 // slow, which no client can fake, and only beyond the share that is lost at a light load too.
 //
-// A host that stalls loses races at any load, so many of them must also have met a standing queue.
-// In a queue, watch after watch is late. Those that a stall has held are all stored as it ends, and
-// the next are prompt. See journal/decisions/stalls-are-not-load.md.
+// A host that stalls loses races at any load, so many of them must also have met a StandingQueue.
+// See journal/decisions/stalls-are-not-load.md.
 class LostRaces {
  public:
-  // `watch` is the time from the hello's passing until the last tap had stored the watch, which was
-  // at `stored`. Races end in another order than that.
-  void add(bool is_lost, Duration watch, Instant stored);
+  // `watch` is the time from the hello's passing until the last tap had stored the watch.
+  void add(bool is_lost, Duration watch, bool met_queue, Instant now);
   // Call it many times a second, with the count of bytes that the shard's flows have carried.
   void review(uint64_t bytes, bool are_seats_exhausted, Instant now);
 
@@ -28,9 +26,6 @@ class LostRaces {
   [[nodiscard]] double share() const;
 
   CalmRoundTrip calm_watch_;
-  // When the last watch was stored that met no queue, and the first one after it.
-  Instant unqueued_at_ = Instant::min();
-  Instant queued_since_ = kNever;
   // These four fade in about a second.
   double races_ = 0;
   double lost_ = 0;

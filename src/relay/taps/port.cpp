@@ -253,6 +253,8 @@ void Port::read_clock(Tap& tap, TapClock::Ways ping, bool restarted, Instant now
   const TapClock::Reading reading = tap.clock.add(ping, now);
   tap.round_trip = reading.round_trip;
   tap.clock_ahead = reading.ahead;
+  tap.way_there.add(reading.late.there, tap.to_local(tap.ponged_at));
+  tap.way_back.add(reading.late.back, now);
   clock_steps_ += reading.step != 0ns ? 1 : 0;
   // Every tap shows the same stop, each at its next pong.
   tap.time_lost = time_lost_ = std::max(time_lost_, tap.time_lost + reading.step);

@@ -5,6 +5,7 @@
 #include "relay/taps/membership.hpp"
 #include "relay/taps/ping_schedule.hpp"
 #include "relay/taps/queue_meter.hpp"
+#include "relay/taps/standing_queue.hpp"
 #include "relay/taps/tap_clock.hpp"
 #include "wire/backplane/sink.hpp"
 
@@ -35,6 +36,10 @@ struct Tap : Membership {
   PingSchedule pings;
   LossMeter losses;
   QueueMeter packets;
+  // The legs of a watch: the tag's way through the tap's daemon to us, our way there, and back.
+  StandingQueue tags;
+  StandingQueue way_there;
+  StandingQueue way_back;
   LengthTrial long_datagrams;
   TapClock clock;
   // When its last pong was sent, on its own clock.
@@ -59,6 +64,10 @@ struct Tap : Membership {
   [[nodiscard]] bool is_lossy() const;
   // Or was, when the tap last heard.
   [[nodiscard]] bool may_be_lossy() const;
+  // When urgent messages last stood in a queue.
+  [[nodiscard]] Instant queued_at() const {
+    return std::max({tags.stood_at(), way_there.stood_at(), way_back.stood_at()});
+  }
   [[nodiscard]] Instant to_local(Instant tap_time) const { return tap_time - clock_ahead; }
   [[nodiscard]] bool is_in_future(Instant tap_time, Instant now) const {
     return to_local(tap_time) > now + TapClock::kMostDrifted;

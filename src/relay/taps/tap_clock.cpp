@@ -74,7 +74,10 @@ TapClock::Reading TapClock::add(Ways ping, Instant now) {
   ahead_ += drift_.over(now - std::exchange(read_at_, now));
   drift_.add((ping.there - ping.back) / 2, abs(ping.there + ping.back) / 2, now);
   ahead_ = std::min(std::max(ahead_, way - back), there - way);
-  return {std::max(there + back, 0ns), ahead_, has_stood ? ahead_ - before : 0ns};
+  return {std::max(there + back, 0ns),
+          ahead_,
+          has_stood ? ahead_ - before : 0ns,
+          {ping.there - ahead_ - way, ping.back + ahead_ - way}};
 }
 
 }  // namespace refract::relay

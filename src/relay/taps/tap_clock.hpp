@@ -58,6 +58,8 @@ class TapClock {
     Duration ahead{};
     // How far that has just jumped: forward if our clock has stood still, back if the tap's has.
     Duration step{};
+    // How much longer this ping took than on a calm way.
+    Ways late;
   };
   // A greater error is no drift.
   static constexpr Duration kMostDrifted = 2ms;

@@ -85,10 +85,6 @@ void Seats::Holder::give_up_seat() {
 bool Seats::review(double pressure, Instant now, Scarce scarce) {
   const Duration elapsed = std::min(now - std::exchange(reviewed_, now), kLongestStep);
   scarce_ = scarce;
-  if (rations() && scarce == Scarce::kPunctuality) {
-    pressure = 0;
-    spell_.unsettled = now;
-  }
   overloaded_for_ = pressure > 1 ? overloaded_for_ + elapsed : 0s;
   overloaded_ = pressure > 1 ? now : overloaded_;
   if (mode_ == Mode::kTurnForAll) {
@@ -231,9 +227,15 @@ tunnel::Seat Seats::seat_of(const Holder& holder) const {
 void Seats::note_room_elsewhere(Instant now) { room_until_ = now + 3 * backplane::kRoomInterval; }
 
 bool Seats::is_better_off_elsewhere(const Holder& holder, Instant now) const {
-  return now < room_until_ && holder.seat_size() >= Size::kSmall &&
-         (scarce_ == Scarce::kPunctuality ||
-          mean_turn_ * line_.size() / spell_.count >= kWorthLeaving);
+  if (now >= room_until_) {
+    return false;
+  }
+  const bool is_stalled = scarce_ == Scarce::kPunctuality;
+  if (!rations()) {
+    return is_stalled && !holder.starts_many(now) && !holder.use().has_backlog;
+  }
+  return holder.seat_size() >= Size::kSmall &&
+         (is_stalled || mean_turn_ * line_.size() / spell_.count >= kWorthLeaving);
 }
 
 }  // namespace refract::relay

@@ -22,8 +22,8 @@ class Seats {
   enum class Scarce : uint8_t {
     kRoom,
     kTime,
-    // It is late with time to spare, since its host stops it. Fewer turns would not help, so those
-    // who have begun a page finish it, and the others leave if they can.
+    // As kTime, and its host stops it too. So with or without pressure, those who have not begun a
+    // page leave if they can.
     kPunctuality,
   };
 
