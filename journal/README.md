@@ -141,6 +141,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Authenticating the backplane](decisions/backplane.md)
 - [Control traffic and balance](decisions/fleet-targets.md)
 - [Knowing who is alive](decisions/liveness.md)
+- [What 0.6.1 changes in the backplane's protocol](decisions/protocol-of-061.md)
 
 ### The classifier
 

@@ -151,11 +151,9 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
-- [Bug 5104: the outage of a tap that no route crosses resets long flows (open)](open/5104-an-idle-taps-outage-resets-long-flows.md)
 - [Bug 5105: flows on a bundle's longer members are answered too soon (open)](open/5105-a-bundles-longer-member-is-answered-too-soon.md)
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
-- [Bug 5405: a tap takes fewer shards than it has places (open)](open/5405-a-tap-takes-fewer-shards-than-promised.md)
 - [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
 - [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
 - [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
@@ -935,6 +933,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5101: with its warden dead, a station was worse off than with none (fixed)](fixed/5101-a-dead-warden-left-no-witness.md)
 - [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
 - [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)
+- [Bug 5104: the outage of a tap that no route crosses resets long flows (fixed)](fixed/5104-an-idle-taps-outage-resets-long-flows.md)
 - [Bug 5106: a session with no routes kept the warden from closing any link (fixed)](fixed/5106-a-session-without-routes-disarmed-the-warden.md)
 - [Bug 5200: closing the browser undid "Erase everything"](fixed/5200-closing-the-browser-undid-the-wipe.md)
 - [Bug 5201: the client deleted the user's own files](fixed/5201-the-client-deleted-the-users-files.md)
@@ -970,6 +969,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5401: a new bundle filled a nearly idle relay (fixed)](fixed/5401-a-new-bundle-filled-the-relay.md)
 - [Bug 5402: after a drain or a short outage, a relay locked its own users out (fixed)](fixed/5402-a-resumed-relay-locked-its-users-out.md)
 - [Bug 5404: a tunnel buffered more than the manual's limit (the manual is corrected)](fixed/5404-a-tunnel-buffered-more-than-its-limit.md)
+- [Bug 5405: a tap takes fewer shards than it has places (fixed)](fixed/5405-a-tap-takes-fewer-shards-than-promised.md)
 - [Bug 5500: an upload beside a download waits for its ports (fixed)](fixed/5500-an-upload-waits-for-a-downloads-ports.md)
 - [Bug 5501: an upload that follows a download crawls (fixed)](fixed/5501-an-upload-after-a-download-crawls.md)
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)

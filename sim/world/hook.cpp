@@ -108,6 +108,7 @@ void Hook::give_up_links(bool is_by_hand) {
     if (link.routing == Routing::kClosed) {
       world_.judge.count("warden: links taken back");
       world_.trace(fmt::format("HOOK takes the link of node {} back", 1 + tap));
+      world_.judge.link_taken_back();
       link.is_to_open = true;
       link.is_by_hand = is_by_hand;
     }

@@ -178,6 +178,12 @@ void Judge::gate_lost_memory(Connection& connection) {
   end_unused_grant(connection, "grants that died unused with their gate");
 }
 
+void Judge::link_taken_back() {
+  for (Connection& connection : connections_) {
+    connection.may_close_early |= connection.tagged && !connection.released;
+  }
+}
+
 void Judge::grant_taken_back(Connection& connection) {
   end_unused_grant(connection, "grants that a lone gate took back");
   connection.gate = connection.grant_used ? connection.gate : nullptr;
@@ -280,7 +286,7 @@ void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uin
     flaw("P1 the relay's first packet left a gap", connection);
   }
   if (segment.flags == tcp::kRst && !connection.aborted && !died_with_cause(connection) &&
-      !connection.left_by_client) {
+      !connection.left_by_client && !(connection.may_close_early && epoch != kTapItself)) {
     violation_once("P2 a flow was reset as if its server had rebooted, with no cause", connection);
   }
   if (epoch == kTapItself && connection.handed_off != kNever && segment.flags == tcp::kRst) {
@@ -361,7 +367,7 @@ void Judge::left(Connection& connection, bool while_reading) {
   if (connection.handed_off == kNever || connection.struck) {
     return;
   }
-  if (while_reading) {
+  if (while_reading && !connection.may_close_early) {
     violation("P2 the client refused a record", connection);
   } else if (timeline_.now() - connection.last_read <= kStall) {
     return;

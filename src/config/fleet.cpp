@@ -276,6 +276,14 @@ Fleet parse_fleet(std::string_view text, std::string_view file) {
     taken.warden(section, fleet.wardens.emplace_back(read_warden(section)));
     section.finish();
   }
+  size_t peers = fleet.taps.size() + fleet.wardens.size();
+  for (const Relay& relay : fleet.relays) {
+    peers += relay.shards;
+  }
+  if (peers > kMaxPeers) {
+    throw Error("{} has {} taps, wardens and shards in all, and a tap can know only {}", file,
+                peers, kMaxPeers);
+  }
   for (Section& section : top.tables("decoy")) {
     const Decoy decoy = read_decoy(section);
     taken.name(section, decoy.name);

@@ -15,6 +15,8 @@ namespace refract::config {
 
 inline constexpr unsigned kMaxNodeId = 4095;
 inline constexpr unsigned kMaxShards = 64;
+// Taps, wardens and relays' shards, in all.
+inline constexpr unsigned kMaxPeers = 4096;
 inline constexpr unsigned kMaxCheckers = 16;
 inline constexpr unsigned kMaxWardensTaps = 32;
 

@@ -119,6 +119,7 @@ std::vector<std::string> Catalogue::add_pool(std::string_view name, const std::v
   Decoy& decoy = decoys_[by_name_.at(std::string(name))];
   std::vector<std::string> faults;
   for (const Batch& given : pool) {
+    last_round_ = std::max(last_round_, given.listed.since);
     try {
       const auto batch = load(given, earlier);
       if (const std::string& host = batch->shares().front().profile.host;

@@ -67,6 +67,8 @@ class Catalogue {
   [[nodiscard]] const Decoy* named(std::string_view name) const;
   [[nodiscard]] std::shared_ptr<const cover::Profile> profile(uint32_t id) const;
   [[nodiscard]] bool is_sample(uint32_t id) const { return samples_.contains(id); }
+  // When a batch was last added to any pool, or closed.
+  [[nodiscard]] WallTime last_round() const { return last_round_; }
   // An earlier profile is played with the congestion control that its site has now.
   [[nodiscard]] tcp::Habits habits_for(const cover::Profile& profile) const;
 
@@ -80,6 +82,7 @@ class Catalogue {
   void play_samples(const Script& script, const Catalogue* earlier);
 
   cover::Dealer::Place place_;
+  WallTime last_round_;
   std::vector<Decoy> decoys_;
   absl::flat_hash_map<Endpoint, size_t> by_address_;
   absl::flat_hash_map<std::string, size_t> by_name_;

@@ -145,6 +145,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   void handle_reply(backplane::Kind kind, const backplane::Reply& reply, const Tap& tap,
                     Instant now);
   void handle_doubt(const Tap& tap, Instant now);
+  void handle_take_back(const Tap& tap, Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
   void take_acks(Instant now);
   void replay_held(Instant now);

@@ -34,6 +34,10 @@ class Settings {
   [[nodiscard]] const std::shared_ptr<const std::string>& bundle() const { return bundle_; }
   [[nodiscard]] uint64_t bundle_digest() const { return bundle_digest_; }
   [[nodiscard]] uint64_t bundle_serial() const { return bundle_serial_; }
+  // As in a Ping. Bundles' serials come from the operator's clock too.
+  [[nodiscard]] uint32_t edition() const {
+    return std::max<uint64_t>(bundle_serial_, catalogue_.last_round().time_since_epoch() / 1s);
+  }
   [[nodiscard]] const EgressPolicy& egress_policy() const { return egress_policy_; }
   // One shard's part of a limit on the whole relay.
   [[nodiscard]] size_t share(size_t limit) const {

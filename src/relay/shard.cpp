@@ -65,6 +65,7 @@ void Shard::list_taps() {
   context_.port.set_taps(RouteGroup::Member::of(context_.settings->fleet().taps), shards);
   context_.wardens.set_fleet(*context_.settings);
   context_.port.set_relays(context_.settings->fleet());
+  context_.port.set_edition(context_.settings->edition());
   std::erase_if(catch_ups_, [&](const auto& tap) { return !context_.port.find(tap.first); });
 }
 

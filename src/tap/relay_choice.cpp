@@ -1,5 +1,7 @@
 #include "tap/relay_choice.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 #include <random>
 
 #include "tap/path/owner.hpp"
@@ -33,15 +35,36 @@ bool is_clearly_busier(const Peer& shard, const Peer& other) {
          (own.step >= others.step && own.tunnels > others.tunnels * 5 / 4 + kFewTunnels);
 }
 
+// The newest edition of the station's files that half of the relays have. So the first relay to get
+// a change does not draw every user.
+uint32_t usual_edition(Shared& shared, Instant now) {
+  absl::InlinedVector<uint32_t, 256> editions;
+  for (const uint16_t place : shared.relays.view()) {
+    const Peer& peer = shared.peer(place);
+    if (const uint32_t edition = raw::peek(peer.edition);
+        peer.id.shard == 0 && edition != 0 && peer.is_live(now)) {
+      editions.push_back(edition);
+    }
+  }
+  if (editions.empty()) {
+    return 0;
+  }
+  auto* const middle = editions.begin() + editions.size() / 2;
+  std::ranges::nth_element(editions, middle);
+  return *middle;
+}
+
 // The signs that a shard will serve a new user badly, or refuse one and so stay the idlest. They
 // are only compared, since the fault may be this tap's, or that of clients which are out of date.
-uint32_t unfitness(const Shared& shared, const Peer& shard) {
+uint32_t unfitness(const Shared& shared, const Peer& shard, uint32_t edition) {
+  constexpr uint32_t kIsOutdated = 2;
   constexpr uint32_t kIsCrowded = 4;
   constexpr uint32_t kLacksATap = 8;
   constexpr uint32_t kHasOtherTaps = 32;
   const Load load = Load::unpack(shard.load);
   // A shard reports full load only while it cannot reach a tap of our clients.
-  return load.misses + (load.step == Load::kCrowded ? kIsCrowded : 0) +
+  return load.misses + (shard.edition != 0 && shard.edition < edition ? kIsOutdated : 0) +
+         (load.step == Load::kCrowded ? kIsCrowded : 0) +
          (load.step == Load::kSteps ? kLacksATap : 0) +
          (shard.has_roster(shared.roster) ? 0 : kHasOtherTaps);
 }
@@ -105,15 +128,16 @@ Peer* choose_packed(Shared& shared, uint64_t draw, Qualifies qualifies) {
 }
 
 template <typename IsOpen>
-Peer* choose_fittest(Shared& shared, uint64_t draw, IsOpen is_open) {
+Peer* choose_fittest(Shared& shared, uint64_t draw, Instant now, IsOpen is_open) {
+  const uint32_t edition = usual_edition(shared, now);
   uint32_t least = UINT32_MAX;
   for (const uint16_t place : shared.relays.view()) {
     if (const Peer& peer = shared.peer(place); is_open(peer)) {
-      least = std::min(least, unfitness(shared, peer));
+      least = std::min(least, unfitness(shared, peer, edition));
     }
   }
   const auto accepts = [&](const Peer& peer) {
-    return is_open(peer) && unfitness(shared, peer) <= least + 1;
+    return is_open(peer) && unfitness(shared, peer, edition) <= least + 1;
   };
   Peer* any = choose_packed(shared, draw, accepts);
   Peer* dealt =
@@ -127,7 +151,7 @@ Peer* choose_fittest(Shared& shared, uint64_t draw, IsOpen is_open) {
 }  // namespace
 
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
-  return choose_fittest(shared, draw,
+  return choose_fittest(shared, draw, now,
                         [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); });
 }
 
@@ -149,9 +173,10 @@ std::vector<Peer*> shards_to_relieve(Shared& shared, uint64_t draw, Instant now)
 
 Peer* choose_greeter(Shared& shared, uint64_t draw, Instant now) {
   Peer* with_room = choose_relay(shared, draw, now);
-  return with_room != nullptr
-             ? with_room
-             : choose_fittest(shared, draw, [&](const Peer& peer) { return peer.is_prompt(now); });
+  return with_room != nullptr ? with_room
+                              : choose_fittest(shared, draw, now, [&](const Peer& peer) {
+                                  return peer.is_prompt(now);
+                                });
 }
 
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {

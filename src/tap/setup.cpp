@@ -15,16 +15,18 @@ uint32_t in_network_order(const IpAddress& address) {
 // The peer's place, or a free one, or else that of a peer whose flows are long over. To an
 // entry that still names it, that is a restart of its owner.
 uint32_t take_place(Shared& shared, backplane::PeerId id) {
-  uint32_t index = shared.place_of(id);
-  if (index != Shared::kNoPeer) {
-    return index;
+  if (const uint32_t own = shared.place_of(id); own != Shared::kStranger) {
+    return own;
   }
+  uint32_t index = Shared::kNoPeer;
   Instant oldest = shared.shards_heard - backplane::kLongLinger;
   // The peer may have had one of these places before, and what it sent then must stay stale.
   uint64_t floor = 0;
-  for (uint32_t probe = 0; probe < Shared::kPeerProbes; ++probe) {
-    const uint32_t place = (Shared::first_place_of(id) + probe) % kMaxPeers;
+  for (uint32_t place = Shared::kStranger + 1; place < kMaxPeers; ++place) {
     const Peer& peer = shared.peer(place);
+    if (peer.id.node == 0) {
+      return place;
+    }
     floor = std::max(floor, peer.channel.floor());
     if (peer.unlisted_at != Instant{} && peer.unlisted_at < oldest) {
       oldest = peer.unlisted_at;
@@ -33,9 +35,7 @@ uint32_t take_place(Shared& shared, backplane::PeerId id) {
   }
   if (index != Shared::kNoPeer) {
     Peer& peer = shared.peer(index);
-    // Its id is never zero meanwhile, which would hide the peers behind it.
-    const Peer blank{
-        .id = peer.id, .queue = peer.queue, .channel = {.last_echo = shared.shards_heard}};
+    const Peer blank{.queue = peer.queue, .channel = {.last_echo = shared.shards_heard}};
     peer = blank;
     peer.channel.refuse_through(floor);
   }
@@ -45,7 +45,7 @@ uint32_t take_place(Shared& shared, backplane::PeerId id) {
 uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, config::Role role) {
   const uint32_t index = take_place(shared, {node.id, shard});
   if (index == Shared::kNoPeer) {
-    throw Error("no room for {}: a tap knows at most {} taps and relay shards, past ones included",
+    throw Error("no room for {}: a tap knows at most {} nodes and shards, past ones included",
                 node.name, kMaxPeers);
   }
   Peer& peer = shared.peer(index);
@@ -56,6 +56,7 @@ uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, co
   peer.is_warden = role == config::Role::kWarden;
   peer.unlisted_at = {};
   peer.id = {node.id, shard};
+  raw::poke(shared.last_place_of(peer.id), index);
   return index;
 }
 
@@ -196,7 +197,8 @@ void recall(Shared& shared, const Record& record) {
 void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config::Tap& self,
                  const config::NodeKeys& keys) {
   Shared& shared = *tables.shared;
-  static_assert(config::kMaxNodeId < kPairKeys);
+  static_assert(config::kMaxNodeId < kPairKeys && config::kMaxShards <= kShardsOfANode &&
+                config::kMaxPeers <= kMaxPeers);
   // First, so that no peer is listed without its key.
   for (const config::Node& node : fleet.nodes()) {
     tables.pair_keys[node.id] = keys.pair_key(shared.self.id.node, node.id);

@@ -120,6 +120,10 @@ void Warden::brief(Correspondent& shard, uint64_t boot, Instant echo, Instant no
     if (ward.is_stood_in(now)) {
       briefing.stood_in.add(id);
     }
+    if (const LinkStatus& status = ward.link.status();
+        status.routing == LinkStatus::Routing::kTakenBack && status.is_up) {
+      briefing.taken_back.add(id);
+    }
   }
   shard.send(identity_, sink_, {.kind = Kind::kBriefing, .to_boot = boot, .time = now},
              bytes_of(briefing));

@@ -68,6 +68,20 @@ TEST(Fleet, GivesATapOneWardenAtMost) {
   EXPECT_THAT([&] { parse(text + second); }, refuses("is tap0, which w has already"));
 }
 
+TEST(Fleet, HasNoMoreShardsThanATapCanKnow) {
+  const auto with_shards = [](unsigned more) {
+    std::string text(kFleet);
+    for (unsigned id = 3; more > 0; ++id, more -= std::min(more, kMaxShards)) {
+      text +=
+          fmt::format("[[relay]]\nname = 'r{0}'\nid = {0}\naddress = '10.0.1.{0}'\nshards = {1}\n",
+                      id, std::min(more, kMaxShards));
+    }
+    return text;
+  };
+  EXPECT_NO_THROW(parse(with_shards(4091)));
+  EXPECT_THAT([&] { parse(with_shards(4092)); }, refuses("has 4097 taps, wardens and shards"));
+}
+
 TEST(Fleet, ReadsAnUntidyFileAsACleanOne) {
   for (const std::string& text : {changed("\n", " \r\n\t"), "\xef\xbb\xbf" + std::string(kFleet),
                                   changed("[[tap]]", "[[ Tap ]]"), changed("shards", "SHARDS"),

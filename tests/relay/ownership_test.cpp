@@ -134,20 +134,31 @@ INSTANTIATE_TEST_SUITE_P(Ages, OldFlow,
                          testing::Combine(testing::Values(90, 110), testing::Bool()));
 
 // No route crosses the tap that is away, so no ordinary connection suffers.
-TEST_F(VoiceTest, AnOldFlowGoesOnOrIsClosedAsByItsDecoyWhenAnIdleTapIsAway) {
+TEST_F(VoiceTest, AnOldFlowIsClosedAsByItsDecoyWhenAnIdleTapIsAway) {
   Rig heir(small_fleet(), 2);
   heir.silent = {3};
   inherit_after(2, heir, 0ms, 0, {110'000});
   for (const uint16_t tap : {1, 2}) {
     heir.send(tap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}});
   }
-  heir.wait(backplane::kOwnRenewal - 1s);
-  ASSERT_TRUE(heir.take<backplane::Release>().empty());
-  heir.take(Kind::kEmit);
-  heir.wait(2s);
-  const bool is_dropped =
-      !heir.take<backplane::Release>().empty() && heir.take(Kind::kEmit).empty();
-  KNOWN_BUG(5104, { EXPECT_FALSE(is_dropped); });
+  const auto flags_within = [&](Duration span) {
+    uint8_t flags = 0;
+    for (const Instant end = heir.now + span; heir.now < end;) {
+      heir.wait(100ms);
+      const std::vector<Bytes> packets = talk.hear(heir);
+      for (const Bytes& packet : packets) {
+        flags |= flags_of(packet);
+      }
+      if (!packets.empty()) {
+        heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck, {}));
+      }
+    }
+    return flags & (tcp::kFin | tcp::kRst);
+  };
+  EXPECT_EQ(flags_within(backplane::kOwnRenewal - backplane::kTimeToLeave - 1s), 0);
+  const size_t before = talk.heard().size();
+  EXPECT_EQ(flags_within(2s), tcp::kFin);
+  EXPECT_EQ(talk.heard().size() - before, 39 + cover::kAlertSize);
 }
 
 TEST_F(VoiceTest, AGatesCableThatLosesPingsAndPacketsAlikeIsNoQueue) {

@@ -52,6 +52,16 @@ bool deals_any(const Catalogue& catalogue) {
   return catalogue.named(kHost)->dealer->next(account).has_value();
 }
 
+TEST(Pool, PingsTellOfTheLastRound) {
+  Rig rig;
+  EXPECT_EQ(rig.last_ping.at(1).edition, 0);
+  rig.pool = {batch(0, State::kOpen), batch(1, State::kClosed)};
+  rig.pool[0].listed.since = WallTime(200s);
+  rig.reload(small_fleet());
+  rig.wait(backplane::kSilence);
+  EXPECT_EQ(rig.last_ping.at(1).edition, 200);
+}
+
 TEST(Pool, ATunnelEarnsTheNewestUnplayedSharesByItsFlows) {
   const Catalogue waits = catalogue_of({batch(0, State::kWaiting)});
   const Catalogue open = catalogue_of({batch(0, State::kOpen)}, &waits);

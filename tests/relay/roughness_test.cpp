@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "known_bug.hpp"
 #include "relay/speaking/played_path.hpp"
 
 namespace refract::relay {
@@ -72,20 +71,24 @@ TEST(Roughness, HoldsVaryAsThoseThatTheGateHasLatelySeen) {
   EXPECT_NEAR(by_millisecond[3], 2500, 200);
 }
 
-// A gate tells only the share of such a path's losses.
-TEST(Roughness, LosesInPairsIfThePathDoes) {
-  const Roughness path = told({.loss = backplane::Roughness::kWhole / 100});
-  crypto::Random random(1);
-  int lost = 0;
-  int pairs = 0;
-  bool was_lost = false;
-  for (int i = 0; i < 100'000; ++i) {
-    const bool is_lost = !path.draw(random);
-    lost += is_lost ? 1 : 0;
-    pairs += std::exchange(was_lost, is_lost) && is_lost ? 1 : 0;
-  }
-  ASSERT_NEAR(lost, 1000, 150);
-  KNOWN_BUG(1404, { EXPECT_GT(3 * pairs, lost); });
+TEST(PlayedPath, LosesInBurstsIfThePathDoes) {
+  const auto count = [](Duration spacing) {
+    Roughness rates;
+    rates.update({.loss = backplane::Roughness::kWhole / 100},
+                 backplane::WatchReply::kEveryLoss / 2);
+    crypto::Random random(1);
+    PlayedPath path(rates, random);
+    std::map<bool, int> lost_by_last_fate;
+    bool was_lost = false;
+    for (int i = 0; i < 100'000; ++i) {
+      const bool is_lost = !path.draw_own(Instant(1h) + i * spacing);
+      lost_by_last_fate[std::exchange(was_lost, is_lost)] += is_lost ? 1 : 0;
+    }
+    return lost_by_last_fate;
+  };
+  EXPECT_NEAR(count(10us)[false], 1000, 150);
+  EXPECT_NEAR(count(10us)[true], 1000, 150);
+  EXPECT_LT(count(10ms)[true], 30) << "no burst lasts through a pause";
 }
 
 TEST(PlayedPath, ReordersTheAnswerToARequestThatEndsAPause) {

@@ -280,8 +280,12 @@ TEST(Warden, RecallsATapBeforeItsLinkIsTakenBackByHand) {
   EXPECT_GT(heard_after_a_take_back(true, Plant::kImpatientHook), 0);
 }
 
-TEST(Warden, NoDecoyIsHeardOnTheLinkOfACutOffTapThatIsTakenBack) {
-  const uint64_t heard = heard_after_a_take_back(false);
+TEST(Warden, NoDecoyIsHeardOnTheLinkOfACutOffTapThatIsTakenBackByHand) {
+  EXPECT_EQ(heard_after_a_take_back(false), 0);
+}
+
+TEST(Warden, NorOnOneThatIsTakenBackWithoutNotice) {
+  const uint64_t heard = heard_after_a_take_back(false, Plant::kImpatientHook);
   KNOWN_BUG(3962, { EXPECT_EQ(heard, 0); });
 }
 

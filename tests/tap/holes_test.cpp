@@ -64,6 +64,21 @@ TEST_P(Holes, InOrdinaryFlowsGiveTheRatesOfTheirDecoyAlone) {
   EXPECT_EQ(elsewhere.loss + elsewhere.reordering, 0);
 }
 
+TEST_P(Holes, TellHowManyLostSegmentsFollowAnother) {
+  const auto lose = [&](int count) {
+    for (const auto& [index, after] : {std::pair{0, 50ms}, {count + 1, 0ms}, {1, 60ms}}) {
+      path->wait(after + 10us);
+      EXPECT_TRUE(passes(Side::kDecoy, ordinary_.down(sent_ + 100 * index, 100)));
+    }
+    sent_ += 100 * (count + 2);
+  };
+  for (int i = 0; i < 300; ++i) {
+    lose(1 + i % 3);
+  }
+  told_for(flow);
+  EXPECT_NEAR(ask<WatchReply>(relay, Watch{flow.id}).bursts, WatchReply::kEveryLoss / 2.0, 1);
+}
+
 TEST_P(Holes, TellTheLastHoldAndNoMean) {
   burst(Fate::kHeld, 300us);
   burst(Fate::kHeld, 3ms);

@@ -1,6 +1,5 @@
 // Relays are replaced by others with new ids, until a tap has known more than it has places.
 
-#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 #include "wire/error.hpp"
 
@@ -47,14 +46,31 @@ TEST_P(PeerPlaces, ThoseThatLeftLongAgoMakeRoom) {
   EXPECT_NE(shared().find_peer({2}), Shared::kNoPeer);
 }
 
-TEST_P(PeerPlaces, ATapTakesAFleetOfNearlyAsManyShardsAsItHasPlaces) {
-  fleet.relays.resize(150, fleet.relays[0]);
-  next_id = 3 + kFirstRelay;
-  for (config::Relay& each : fleet.relays) {
-    each.id = next_id++;
-    each.shards = 26;
+TEST_P(PeerPlaces, ATapTakesTheLargestFleet) {
+  size_t left = config::kMaxPeers - fleet.taps.size();
+  for (const config::Relay& each : fleet.relays) {
+    left -= each.shards;
   }
-  KNOWN_BUG(5405, { EXPECT_NO_THROW(reconfigure()); });
+  while (left > 0) {
+    config::Relay& added = fleet.relays.emplace_back(fleet.relays[0]);
+    added.id = next_id++;
+    added.shards = std::min<size_t>(left, 26);
+    left -= added.shards;
+  }
+  ASSERT_NO_THROW(reconfigure());
+  for (const config::Relay& each : fleet.relays) {
+    for (uint16_t shard = 0; shard < each.shards; ++shard) {
+      const backplane::PeerId id{each.id, shard};
+      ASSERT_EQ(shared().peer(shared().find_peer(id)).id, id);
+    }
+  }
+  EXPECT_EQ(ask<WatchReply>(relay, Watch{flow.id}).status, Status::kOk);
+}
+
+TEST_P(PeerPlaces, NoIdPassesForAnother) {
+  EXPECT_EQ(shared().find_peer({kFirstRelay - 1, kShardsOfANode}), Shared::kNoPeer);
+  EXPECT_EQ(shared().find_peer({kFirstRelay + kPairKeys}), Shared::kNoPeer);
+  EXPECT_EQ(shared().find_peer({}), Shared::kNoPeer);
 }
 
 TEST_P(PeerPlaces, ThoseWhoseFlowsMayLiveDoNot) {

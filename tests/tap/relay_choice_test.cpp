@@ -152,6 +152,25 @@ TEST_F(RouteGroups, ARelayThatIsOutOfDateDrawsNobodyThoughItIsIdleAndNear) {
   }
 }
 
+TEST_F(RouteGroups, NorDoesOneWhoseFilesAreOlderThanHalfOfTheOthers) {
+  const auto drawn_beside = [&](uint16_t updated, uint32_t edition_of_the_rest) {
+    for (uint16_t relay = 1; relay <= kRelays; ++relay) {
+      change(relay, [&](Peer& shard) {
+        shard.edition = relay <= updated ? 2000 : edition_of_the_rest;
+        shard.round_trip_us = relay <= updated ? 5000 : 100;
+      });
+    }
+    int drawn = 0;
+    for (int count = 0; count < 200; ++count) {
+      drawn += open_tunnel(0) > updated ? 1 : 0;
+    }
+    return drawn;
+  };
+  EXPECT_EQ(drawn_beside(kRelays / 2, 1000), 0);
+  EXPECT_GT(drawn_beside(1, 1000), 100) << "a change that has reached one relay";
+  EXPECT_GT(drawn_beside(kRelays / 2, 0), 100) << "relays that tell none";
+}
+
 TEST_F(RouteGroups, NorDoesOneThatLacksATapOrListsOthers) {
   for (uint16_t relay = 1; relay <= kRelays; ++relay) {
     change(relay, [&](Peer& shard) {

@@ -6,6 +6,8 @@
 
 **Cause.** A gate tells two shares and a hold, and the relay draws for each packet alone. The rest of the gap in reordering was not traced.
 
-**Lead,** not tried. The gate could count the lengths of holes. A WatchReply has seven spare bits for their mean.
+**Fix, for the bursts.** The gate counts the segments of each lost hole, up to eight, and a WatchReply tells the share that followed another. A relay loses the packet directly behind a lost one at that rate. The probe benchmark was not run again.
 
-**Test.** `Roughness.LosesInPairsIfThePathDoes`, expected to fail. A fix must set its new field there.
+**Left.** The gap in reordering. It needs no new field that is known.
+
+**Tests.** `Holes.TellHowManyLostSegmentsFollowAnother` and `PlayedPath.LosesInBurstsIfThePathDoes`. The rest has none, since its cause is unknown.

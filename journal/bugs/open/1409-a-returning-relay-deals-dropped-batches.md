@@ -6,7 +6,9 @@
 
 **Cause.** It deals batches that the others have [dropped](../../decisions/shares.md). Without the visit a successor knows neither the decoy's next records nor where a half-sent one ends.
 
-**No fix was built.** To that relay, its absence looks like an operator who has stopped the rounds. If it dealt no old batch, such a station would play only its listed profiles, which is a tell with no fault.
-Taps could pass on the newest round that any relay has, as they do the roster. `refractctl` could also send the present round as soon as a relay is back.
+**Narrowed.** A relay that was away has no tunnels, and taps now [give it none](1472-an-unfit-relay-still-draws-users.md) while its last round is older than half of the relays have, unless those are crowded or refuse.
+
+**Left.** To that relay, its absence looks like an operator who has stopped the rounds. If it dealt no old batch, such a station would play only its listed profiles, which is a tell with no fault.
+`refractctl` could send the present round as soon as a relay is back.
 
 **Test.** `UnknownVisit.EndsWithoutAReset`, expected to fail.

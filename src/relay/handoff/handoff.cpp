@@ -67,7 +67,7 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& 
     failure_ = Outcome::kWatchRefused;
   } else if (reply.is_gate != 0 && route_.gate == 0) {
     follow(reply.syn_ack, tap);
-    context_.paths[{route_.decoy, tap.id}].update(reply.roughness);
+    context_.paths[{route_.decoy, tap.id}].update(reply.roughness, reply.bursts);
   } else if (reply.is_gate != 0 && route_.gate != tap.id) {
     failure_ = Outcome::kManyGates;  // rule 2
   } else if (reply.is_gate == 0 && route_.gate == tap.id) {

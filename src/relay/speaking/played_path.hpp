@@ -34,6 +34,14 @@ class PlayedPath {
     return may_be_last_try ? late.value_or(0ns) : late;
   }
 
+  // The same for a packet of ours, which may go the way of the one just before it.
+  std::optional<Duration> draw_own(Instant now) {
+    const bool goes_too = !is_aborted_ && now - kBurst < lost_at_ && roughness_.draw_burst(random_);
+    const std::optional<Duration> late = goes_too ? std::nullopt : draw(now);
+    lost_at_ = late ? Instant::min() : now;
+    return late;
+  }
+
   void note_abort() { is_aborted_ = true; }
   [[nodiscard]] Instant held_until() const { return held_.until; }
   Held take_held() { return std::exchange(held_, {}); }
@@ -44,12 +52,14 @@ class PlayedPath {
 
  private:
   static constexpr Duration kLongBackoff = 2s;
+  static constexpr Duration kBurst = 500us;
 
   Roughness roughness_;
   // When the client's last packet passed, and whether that ended a long silence.
   bool was_quiet_ = false;
   bool is_aborted_ = false;
   Instant heard_at_ = kNever;
+  Instant lost_at_ = Instant::min();
   crypto::Random& random_;
   Held held_;
 };

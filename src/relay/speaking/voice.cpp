@@ -317,6 +317,14 @@ void Voice::time_out(Instant now) {
     connection_.cancel_calls();
     connection_.abort(now);
   } else {
+    leave(now);
+  }
+}
+
+void Voice::leave(Instant now) {
+  if (!has_closed()) {
+    now_ = now;
+    connection_.note_time(now);
     hang_up(timeout().parting, tls::Alert::kCloseNotify, now);
   }
 }
@@ -475,7 +483,7 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 MutableBytes Voice::reserve_packet(size_t size) {
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
-  const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
+  const std::optional<Duration> late = spared ? 0ns : path_.draw_own(now_);
   // Without a gate, which has left the fleet, the connection will time out. Once it has ended, no
   // successor needs a lost packet.
   if (gate_ == nullptr || (!late && has_ended())) {

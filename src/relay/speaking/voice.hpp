@@ -83,6 +83,8 @@ class Voice final : private tcp::Host {
   void handle_lost_link();
   // The gate is back, and our timer may have backed off beyond the client's patience.
   void try_again_soon(Instant now);
+  // Cuts the visit short, and closes as the decoy closes an idle connection.
+  void leave(Instant now);
   // Builds all that is due soon, and returns next_timer().
   Instant handle_timer(Instant now);
   // Asks the connection. So call it once after a run of packets, and not after each.

@@ -76,6 +76,7 @@ void Notices::announce(Kind notice, Instant now) {
   retries_ = 0;
   retry_at_ = kNever;
   renew_at_ = notice == Kind::kOwn ? now + backplane::kOwnRenewal : kNever;
+  review_at_ = notice == Kind::kOwn ? renew_at_ - backplane::kTimeToLeave : kNever;
   for (Tap* tap : needed_taps()) {
     waiting_.push_back(tap->id);
     send_notice(*tap, now);
@@ -131,6 +132,7 @@ void Notices::reassure(const Tap& tap, Instant now) {
 }
 
 void Notices::handle_timer(Instant now) {
+  review_at_ = review_at_ <= now ? kNever : review_at_;
   if (renew_at_ <= now) {
     announce(notice_, now);
   } else if (retry_at_ <= now) {
@@ -190,12 +192,13 @@ bool Notices::settled(Instant now) const {
   return std::ranges::all_of(waiting_, [&](uint16_t tap) { return is_out_of_reach(tap, now); });
 }
 
-bool Notices::outlives_an_entry(Instant now) const {
+bool Notices::is_about_to_outlive_an_entry(Instant now) const {
   const auto may_forget = [&](uint16_t id) {
     const Tap* tap = context_.port.find(id);
     return tap != nullptr && (id == gate_ || !RouteGroup::has_stand_in(*tap, now));
   };
-  return renew_at_ <= now && now - born() >= backplane::kOldestUnrenewed &&
+  return std::min(review_at_, renew_at_) <= now &&
+         std::max(renew_at_, now) - born() >= backplane::kOldestUnrenewed &&
          std::any_of(waiting_.begin(), waiting_.begin() + unanswered_, may_forget);
 }
 

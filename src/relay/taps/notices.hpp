@@ -42,7 +42,7 @@ class Notices {
   void reassure(const Tap& tap, Instant now);
 
   void handle_timer(Instant now);
-  [[nodiscard]] Instant next_timer() const { return std::min(retry_at_, renew_at_); }
+  [[nodiscard]] Instant next_timer() const { return std::min({retry_at_, review_at_, renew_at_}); }
 
   [[nodiscard]] const FlowId& flow() const { return flow_; }
   [[nodiscard]] backplane::Age age(Instant now) const {
@@ -67,8 +67,10 @@ class Notices {
   [[nodiscard]] bool is_known_to_all() const;
   // Every tap that is not silent has.
   [[nodiscard]] bool settled(Instant now) const;
-  // The owner notice is due again, a tap has yet to answer the last, and its entry will lapse.
-  [[nodiscard]] bool outlives_an_entry(Instant now) const;
+  // The owner notice is due again within kTimeToLeave, a tap has yet to answer the last, and its
+  // entry will lapse.
+  [[nodiscard]] bool is_about_to_outlive_an_entry(Instant now) const;
+  [[nodiscard]] bool is_renewal_due(Instant now) const { return renew_at_ <= now; }
   // A tap that may have an entry for the flow has not, silent or not.
   [[nodiscard]] bool owed() const;
   // We have won, and none of the taps besides the gate has acknowledged that. If the gate were
@@ -115,6 +117,7 @@ class Notices {
   Instant watched_from_ = Instant::min();
   Instant in_time_until_;
   Instant retry_at_ = kNever;
+  Instant review_at_ = kNever;
   Instant renew_at_ = kNever;
   std::unique_ptr<backplane::Claim> claim_;
   backplane::Release release_;

@@ -152,6 +152,7 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
             .memory = tenure_.describe(tap.id, now),
             .last_shard = last_shard_,
             .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now),
+            .edition = edition_,
             .relays = relays_};
   if (group_.vouches_for(tap, (ping.memory & Ping::kWhole) != 0)) {
     ping.vouched_through = tap.ponged_at;

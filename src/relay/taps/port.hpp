@@ -42,6 +42,7 @@ class Port {
   [[nodiscard]] bool can_tell_ages(const Tap& tap, Instant now) const;
 
   void set_relays(const config::Fleet& fleet) { relays_ = relays_digest(fleet); }
+  void set_edition(uint32_t edition) { edition_ = edition; }
   void note_unlisted_relay() { tenure_.note_unlisted_relay(); }
 
   // No tap is lossy until further pings are lost.
@@ -101,6 +102,7 @@ class Port {
   Instant next_sounding_;
   Duration turn_ = backplane::kPingInterval;
   uint16_t relays_ = 0;
+  uint32_t edition_ = 0;
   Tenure tenure_;
   Duration time_lost_{};
   uint32_t clock_steps_ = 0;

@@ -117,6 +117,9 @@ void RouteGroup::note_briefing(uint16_t warden, const backplane::Briefing& brief
       tap.word_ = Membership::Word::kVouched;
     }
     tap.stood_in_until_ = briefing.stood_in.has(id) ? now + backplane::kReportLife : Instant::min();
+    if (briefing.taken_back.has(id) && is_silent(&tap, now)) {
+      add_news(tap, GateNews::kTakenBack);
+    }
   }
 }
 

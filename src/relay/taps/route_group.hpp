@@ -28,6 +28,9 @@ enum class GateNews : uint8_t {
   kLinkDown,
   kBack,
   kAway,  // Membership::is_away
+  // This one is for all flows, and is repeated while it holds: routes are coming back to the tap's
+  // link, and it cannot be told of the flows that it has missed.
+  kTakenBack,
 };
 
 class RouteGroup {

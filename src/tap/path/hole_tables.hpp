@@ -18,6 +18,9 @@ struct alignas(64) SampledFlow {
   Instant hole_due;
   uint32_t next_seq = 0;
   uint32_t hole_seq = 0;
+  uint32_t hole_size = 0;
+  // The longest so far.
+  uint32_t segment_size = 1;
   bool has_hole = false;
 };
 
@@ -27,6 +30,8 @@ struct HoleCounts {
   uint64_t mark = 0;
   uint64_t witnessed = 0;
   uint32_t lost = 0;
+  // The segments that were lost directly behind those.
+  uint32_t also_lost = 0;
   uint32_t reordered = 0;
   // Of the last reordered one. A mean would hide how the holds vary.
   uint16_t held_us = 0;

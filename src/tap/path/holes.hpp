@@ -25,8 +25,10 @@ inline HoleCounts* hole_counts_of(Shared& shared, const Endpoint& decoy) {
   return nullptr;
 }
 
-// `late` is by how much the segment missed its place in the stream.
-inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late) {
+// `late` is by how much the segment missed its place in the stream, and `behind` how many
+// directly behind it were missing too.
+inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late,
+                          uint32_t behind = 0) {
   // Older segments fade, by half each time that so many have been counted.
   constexpr uint64_t kMemory = 1 << 19;
   // A later one was sent again.
@@ -37,6 +39,7 @@ inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late) 
   }
   if (late > kLongestHold) {
     ++counts->lost;
+    counts->also_lost += behind;
   } else if (late > 0ns) {
     ++counts->reordered;
     counts->held_us = static_cast<uint64_t>(late.count()) / 1000;
@@ -44,6 +47,7 @@ inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late) 
   if (raw::fetch_add(counts->witnessed, 1) == kMemory) {
     raw::fetch_add(counts->witnessed, 0 - kMemory / 2);
     counts->lost /= 2;
+    counts->also_lost /= 2;
     counts->reordered /= 2;
   }
 }
@@ -52,6 +56,8 @@ inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late) 
 // close together, whatever became of it, since a hole before a pause is filled unseen.
 inline void note_segment(Host& host, Hash hash) {
   constexpr Duration kNeighbours = 500us;
+  // One flow that overran a buffer must not speak for all.
+  constexpr uint32_t kLongestBurst = 8;
   // After that another flow may have the place.
   constexpr Duration kIdle = 300ms, kLongestRepair = 2s;
   const Layout& layout = host.scratch.layout;
@@ -63,10 +69,13 @@ inline void note_segment(Host& host, Hash hash) {
     }
     flow.hash = hash.value;
     flow.has_hole = false;
+    flow.segment_size = 1;
   } else if (seq_before(layout.seq, flow.next_seq)) {
     if (flow.has_hole && layout.seq == flow.hole_seq) {
       flow.has_hole = false;
-      count_segment(host.shared, layout.flow.key.decoy, now - flow.hole_due);
+      count_segment(
+          host.shared, layout.flow.key.decoy, now - flow.hole_due,
+          std::min((flow.hole_size - 1) / raw::peek(flow.segment_size), kLongestBurst - 1));
     }
     return;
   } else if (flow.has_hole) {
@@ -77,17 +86,19 @@ inline void note_segment(Host& host, Hash hash) {
   } else if (layout.seq != flow.next_seq && now - flow.last < kNeighbours) {
     flow.has_hole = true;
     flow.hole_seq = flow.next_seq;
+    flow.hole_size = layout.seq - flow.next_seq;
     flow.hole_due = flow.last + Duration(static_cast<uint64_t>((now - flow.last).count()) / 2);
   }
   flow.next_seq = layout.seq_end();
+  flow.segment_size = std::max<uint32_t>(flow.segment_size, flow.next_seq - layout.seq);
   flow.before_last = flow.last;
   flow.last = now;
 }
 
-inline void read_roughness(Shared& shared, const Endpoint& decoy, backplane::Roughness& into) {
+inline void read_roughness(Shared& shared, backplane::WatchReply& into) {
   // One hole among the first few segments says little.
   constexpr uint64_t kDoubt = 50;
-  const HoleCounts* counts = hole_counts_of(shared, decoy);
+  const HoleCounts* counts = hole_counts_of(shared, into.flow.key.decoy);
   if (counts == nullptr) {
     return;
   }
@@ -95,9 +106,11 @@ inline void read_roughness(Shared& shared, const Endpoint& decoy, backplane::Rou
     return std::min<uint64_t>(
         count * backplane::Roughness::kWhole / (raw::peek(counts->witnessed) + kDoubt), UINT16_MAX);
   };
-  into.loss = share(counts->lost);
-  into.reordering = share(counts->reordered);
-  into.hold_us = counts->held_us;
+  into.roughness.loss = share(counts->lost);
+  into.roughness.reordering = share(counts->reordered);
+  into.roughness.hold_us = counts->held_us;
+  const uint64_t also_lost = raw::peek(counts->also_lost);
+  into.bursts = also_lost * backplane::WatchReply::kEveryLoss / (also_lost + counts->lost + 1);
 }
 
 }  // namespace refract::tap

@@ -32,6 +32,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.accepting = ping.accepting != 0 && ping.unheard == 0;
     from.lossy = ping.lossy != 0;
     from.relays = ping.relays;
+    from.edition = ping.edition;
     from.named_warden = ping.warden;
     from.vouched_through = ping.vouched_through;
     raw::fence();

@@ -78,7 +78,7 @@ inline void add_syn_ack(Exchange& exchange, const Handshake& syn_ack) {
   auto& body = *reinterpret_cast<backplane::WatchReply*>(&exchange.scratch.reply);
   exchange.scratch.header.size = sizeof body;
   raw::assign(body.syn_ack, syn_ack.packet);
-  read_roughness(exchange.host.shared, body.flow.key.decoy, body.roughness);
+  read_roughness(exchange.host.shared, body);
 }
 
 inline void reply_to_own(Exchange& exchange, Outcome outcome) {

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 50;
+inline constexpr uint32_t kLayoutVersion = 51;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -25,6 +25,7 @@ inline uint32_t ring_for(uint32_t queue, uint32_t checker, uint32_t checkers) {
 inline constexpr uint32_t kMaxPeers = 4096;
 // One for each id that a node can have.
 inline constexpr uint32_t kPairKeys = 4096;
+inline constexpr uint32_t kShardsOfANode = 64;
 
 struct alignas(64) Peer {
   // A relay whose kernel still answers for it keeps its flows for this long (liveness.hpp).
@@ -67,6 +68,7 @@ struct alignas(64) Peer {
   uint8_t memory = 0;
   uint8_t last_shard = 0;
   uint32_t roster = 0;
+  uint32_t edition = 0;
   uint16_t relays = 0;
   uint16_t named_warden = 0;
   uint32_t generation = 0;
@@ -179,8 +181,9 @@ struct DecoyLink {
 struct Shared {
   static constexpr uint32_t kDecoyLinks = 16384;
   static constexpr uint32_t kNextHops = 8192;
-  static constexpr uint32_t kPeerProbes = 32;
   static constexpr uint32_t kNoPeer = kMaxPeers;
+  // This place stays blank, and stands for any peer that has none.
+  static constexpr uint32_t kStranger = 0;
 
   // Fixed when the tap starts empty.
   uint32_t layout_version = 0;
@@ -263,6 +266,8 @@ struct Shared {
   // Every decoy that it has listed since it started empty, or lately before (record.hpp).
   DecoyFilter decoys_held;
   std::array<Peer, kMaxPeers> peers{};
+  // By id, the place that each peer last had.
+  std::array<uint16_t, size_t{kPairKeys} * kShardsOfANode> places{};
   HoleTables holes;
   // Packets whose first fragment was kept from the client, and the pairs of a listed decoy and a
   // client between which fragments have passed.
@@ -282,27 +287,21 @@ struct Shared {
     return peers[raw::opaque(uint64_t{index}) % kMaxPeers];
   }
 
-  static uint32_t first_place_of(backplane::PeerId id) {
-    return (uint32_t{id.node} << 16 | id.shard) * 0x9e3779b1 >> 20;
+  [[nodiscard]] uint16_t& last_place_of(backplane::PeerId id) {
+    return places[raw::opaque(uint64_t{id.node} * kShardsOfANode + id.shard) % places.size()];
   }
 
-  // The peer's place, or the free one that it would get, or kNoPeer.
+  // The peer's place, or kStranger.
   [[nodiscard]] uint32_t place_of(backplane::PeerId id) {
-    const uint32_t start = first_place_of(id);
-#pragma GCC unroll 1
-    for (uint32_t i = 0; i < kPeerProbes; ++i) {
-      const backplane::PeerId there = peer(start + i).id;
-      if (there.node == 0 || (there.node == id.node && there.shard == id.shard)) {
-        return (start + i) % kMaxPeers;
-      }
-    }
-    return kNoPeer;
+    const uint32_t place = last_place_of(id);
+    const backplane::PeerId there = peer(place).id;
+    return there.node == id.node && there.shard == id.shard ? place : kStranger;
   }
 
   // kNoPeer unless it is listed.
   [[nodiscard]] uint32_t find_peer(backplane::PeerId id) {
     const uint32_t index = place_of(id);
-    return index != kNoPeer && peer(index).listed ? index : kNoPeer;
+    return peer(index).listed ? index : kNoPeer;
   }
 };
 

@@ -65,6 +65,8 @@ inline constexpr Duration kOwnLease = 120s;
 inline constexpr Duration kOwnRenewal = 40s;
 // An owner gives up a flow of this age if a tap has missed a whole renewal.
 inline constexpr Duration kOldestUnrenewed = 140s;
+// So long before that, it closes the flow as the decoy would.
+inline constexpr Duration kTimeToLeave = 5s;
 // A gate that has been silent or without its link for so long is away. An owner then gives up each
 // flow whose client asks for an answer.
 inline constexpr Duration kGateSilence = 2s;

@@ -206,7 +206,11 @@ struct Ping {
   Instant vouched_through;
   // From a tap: its warden's id, or 0.
   uint16_t warden = 0;
-  ByteArray<10> unused{};
+  uint16_t unused = 0;
+  // From a shard: when the newest of its relay's bundle and batches was made, in seconds since
+  // 1970, or 0.
+  uint32_t edition = 0;
+  uint32_t unused_too = 0;
   uint16_t roster_high = 0;
   // From a shard: a digest of the relays that it lists.
   uint16_t relays = 0;
@@ -260,7 +264,7 @@ struct Watch {
 struct Roughness {
   static constexpr uint32_t kWhole = 1 << 20;
 
-  // Shares of kWhole.
+  // Shares of kWhole. A run of lost segments counts once.
   uint16_t loss = 0;
   uint16_t reordering = 0;
   uint16_t hold_us = 0;  // of the last reordered one
@@ -268,11 +272,13 @@ struct Roughness {
 
 struct WatchReply {
   static constexpr Kind kKind = Kind::kWatchReply;
+  static constexpr uint32_t kEveryLoss = 128;
 
   FlowId flow;
   Status status{};
   uint8_t is_gate : 1 = 0;  // it saw the SYN-ACK
-  uint8_t unused : 7 = 0;
+  // The lost segments that directly follow another, as a share of kEveryLoss.
+  uint8_t bursts : 7 = 0;
   Roughness roughness;
   Passed syn_ack;
 };

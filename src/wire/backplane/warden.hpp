@@ -52,7 +52,12 @@ struct Briefing {
   TapSet doubted;
   // Those in whose place it answers now. That only says whom to ask.
   TapSet stood_in;
+  // Those whose links the carrier has opened, or is about to, though they may have missed flows.
+  TapSet taken_back;
 };
+
+template <>
+inline constexpr size_t kLeastSize<Briefing> = offsetof(Briefing, taken_back);
 
 // In place of a Watch for a tap whose link is closed. The reply is the same, with `closed_for`
 // set. There is none unless the warden stands in.
