@@ -43,6 +43,13 @@ void Lane::detach() {
   }
 }
 
+void Lane::detach_unread() {
+  if (tunnel_) {
+    tunnel_->note_unread(*flow_);
+  }
+  detach();
+}
+
 void Lane::greet(const Greeting& greeting) {
   greeting_ = greeting;
   greeting_bytes_ = greeting.encode();
@@ -221,7 +228,7 @@ Lane::Opened::Kind Lane::hear_greeting(ByteView part) {
     return Opened::Kind::kFrames;
   }
   // If the flow was meant to join a tunnel, the relay does not know that tunnel.
-  detach();
+  detach_unread();
   tunnel_cipher_.reset();
   append(greeting_bytes_,
          part.first(std::min(part.size(), Greeting::kSize - greeting_bytes_.size())));

@@ -45,6 +45,8 @@ class Lane {
   // The flow carries no more frames. What the peer has not got goes out again on other flows.
   // The relay's further records say so, since its client may be listening on no other.
   void detach();
+  // At the client: detaches a flow that the decoy or another relay has answered.
+  void detach_unread();
   // At the relay, on a tunnel's first flow, and on a flow that names an unknown tunnel (after which
   // it is the first flow of a new one): the next records carry this.
   void greet(const Greeting& greeting);

@@ -46,9 +46,12 @@ class Outgoing {
 
   // It has no room for further bytes, ever.
   void seal() { sealed_ = true; }
+  // Meanwhile no byte is sent, not even again.
+  void set_withheld(bool is_withheld) { withheld_ = is_withheld; }
 
   [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] bool abandoned() const { return abandoned_; }
+  [[nodiscard]] bool withheld() const { return withheld_; }
   [[nodiscard]] uint64_t written() const { return written_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] size_t held() const { return written_ - freed_; }
@@ -57,7 +60,7 @@ class Outgoing {
   [[nodiscard]] size_t unsent() const { return written_ - sent_; }
   // The part of that which credit covers.
   [[nodiscard]] size_t sendable() const {
-    return abandoned_ ? 0 : std::min(written_, credit_) - sent_;
+    return abandoned_ || withheld_ ? 0 : std::min(written_, credit_) - sent_;
   }
   // Held bytes that credit does not cover, and credit that no byte has used.
   [[nodiscard]] size_t uncovered() const { return unsent() - sendable(); }
@@ -75,6 +78,7 @@ class Outgoing {
   uint64_t written_ = 0;
   bool abandoned_ = false;
   bool sealed_ = false;
+  bool withheld_ = false;
 };
 
 }  // namespace refract::tunnel

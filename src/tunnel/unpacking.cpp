@@ -44,6 +44,25 @@ void Tunnel::unpack(Flow& flow, uint64_t end, ByteView frames, Instant now) {
   if (buffered_ < buffered || credited) {
     wake_writers();
   }
+  if (role_ == Role::kClient) {
+    release_withheld();
+  }
+}
+
+void Tunnel::release_withheld() {
+  absl::erase_if(withheld_, [this](StreamId id) {
+    Stream& stream = at(id);
+    if ((stream.untold & kErrorEnd) != 0) {
+      return false;
+    }
+    stream.outgoing.set_withheld(false);
+    recount(stream);
+    lose({.type = Frame::Type::kData,
+          .length = static_cast<uint32_t>(stream.outgoing.sent()),
+          .id = id});
+    schedule(id, stream);
+    return true;
+  });
 }
 
 void Tunnel::handle_ack(const Frame& ack, Instant now) {

@@ -444,8 +444,8 @@ class SecondDial : public ClientTest {
         answer ? tunnel->close(event.stream, *answer) : tunnel->confirm(event.stream);
       });
     };
-    const StreamId id = client_.open({"blocked.example", 20}, world_.now());
-    EXPECT_TRUE(world_.run(8s, [&] { return programs_[id].ready || programs_[id].ending; }));
+    const StreamId id = client_.open({"blocked.example", port_}, world_.now());
+    EXPECT_TRUE(world_.run(patience_, [&] { return programs_[id].ready || programs_[id].ending; }));
     EXPECT_EQ(dials_, expected_dials_);
     return id;
   }
@@ -453,12 +453,13 @@ class SecondDial : public ClientTest {
   const std::function<void()> pause_ = [this] { world_.pause_relay(2s); };
   // Whether it acknowledges the stream before it leaves.
   bool acknowledges_ = false;
+  uint16_t port_ = 443;
+  Duration patience_ = 8s;
   size_t expected_dials_ = 2;
   size_t dials_ = 0;
   size_t resets_ = 0;
 };
 
-// As FTP's data ports do.
 TEST_F(SecondDial, APauseLosesNoOpeningStreamWhoseDestinationAcceptsOnce) {
   const StreamId id = open_as(pause_, kConnects, Ending::kRefused);
   ASSERT_EQ(programs_[id].ending, std::nullopt);
@@ -480,7 +481,7 @@ TEST_F(SecondDial, IfBothConnectOneIsResetAndGetsNoByte) {
 }
 
 // It leaves its listener open, so its kernel completes the second connection too.
-TEST_F(SecondDial, ADestinationThatServesOnlyItsFirstConnectionServesTheProgram) {
+TEST_F(SecondDial, AWebServerThatServesOnlyItsFirstConnectionServesTheProgram) {
   std::shared_ptr<tunnel::Tunnel> first;
   world_.destination = [&, echo = world_.destination](const auto& tunnel, const auto& event) {
     first = first ? first : tunnel;
@@ -538,6 +539,47 @@ TEST_F(AcknowledgedDial, AnotherIsMadeOnceItsRelayIsKnownToBeGone) {
   expected_dials_ = 2;
   const StreamId id = open_as([&] { world_.kill_relay(); }, kConnects, Ending::kUnknownHost);
   EXPECT_EQ(programs_[id].ending, Ending::kUnknownHost);
+}
+
+// As to FTP's data ports, or to netcat.
+struct OnlyDial : SecondDial {
+  OnlyDial() {
+    port_ = 20;
+    expected_dials_ = 1;
+  }
+};
+
+TEST_F(OnlyDial, ADestinationThatServesOnlyItsFirstConnectionServesTheProgram) {
+  EXPECT_TRUE(echoes(open_as(pause_, kConnects, kConnects), "once"));
+  EXPECT_EQ(delivered_, "beforeonce");
+}
+
+TEST_F(OnlyDial, SoItDoesAfterALongPause) {
+  patience_ = 40s;
+  acknowledges_ = true;
+  EXPECT_TRUE(echoes(open_as([&] { world_.pause_relay(25s); }, kConnects, kConnects), "once"));
+}
+
+TEST_F(OnlyDial, ARelayThatStaysSilentMakesAnErrorAndNoOtherDial) {
+  patience_ = kLongestStall + 1s;
+  const StreamId id = open_as([&] { world_.cut_relays_power(1h); }, kConnects, kConnects);
+  EXPECT_EQ(programs_[id].ending, Ending::kTunnelLost);
+}
+
+TEST_F(OnlyDial, AnotherIsMadeOnceItsRelayIsKnownToBeGone) {
+  expected_dials_ = 2;
+  EXPECT_TRUE(echoes(open_as([&] { world_.kill_relay(); }, kConnects, kConnects), "once"));
+}
+
+TEST_F(OnlyDial, AStreamMovesAtOnceIfOnlyPlainFlowsHaveCarriedItsRequest) {
+  const StreamId old = open();
+  ASSERT_TRUE(echoes(old, "before"));
+  client_.close(old, Ending::kReset, world_.now());
+  world_.run(5s);
+  ASSERT_TRUE(world_.run(1min, [&] { return client_.flow_count() == 0; }));
+  world_.cut_relays_power(1h);
+  const StreamId id = client_.open({"blocked.example", port_}, world_.now());
+  EXPECT_TRUE(world_.run(3s, [&] { return programs_[id].ready; }));
 }
 
 }  // namespace

@@ -592,5 +592,54 @@ TEST(TunnelViolation, BreaksTheTunnel) {
   }
 }
 
+// Its request has left on a flow that has not arrived.
+struct Withheld : testing::Test {
+  Withheld() { first->up.seal(100); }
+
+  Pair pair;
+  StreamId id = pair.client->open(kSomewhere).value();
+  std::unique_ptr<TestFlow> first = pair.flow();
+  std::unique_ptr<TestFlow> second = pair.flow();
+};
+
+TEST_F(Withheld, ARequestMayHaveBeenReadUntilSomeoneElseHasAnsweredEachOfItsFlows) {
+  second->up.seal(100);
+  first->client.detach_unread();
+  EXPECT_FALSE(pair.client->withhold(id));
+  const auto third = pair.flow();
+  third->up.seal(100);
+  second->client.detach_unread();
+  EXPECT_TRUE(pair.client->withhold(id));
+}
+
+TEST_F(Withheld, ItIsSentAgainOnceTheRelaySpeaks) {
+  first = nullptr;
+  EXPECT_FALSE(pair.client->withhold(id));
+  second->up.carry(100);
+  EXPECT_THAT(events(*pair.relay), IsEmpty());
+  second->down.carry(100);
+  second->up.carry(100);
+  EXPECT_THAT(events(*pair.relay), ElementsAre(Kind::kOpened));
+}
+
+TEST_F(Withheld, OneThatWasClosedArrivesOnlyBehindItsError) {
+  first->client.detach_unread();
+  ASSERT_TRUE(pair.client->withhold(id));
+  pair.client->close(id, Ending::kReset);
+  second->up.seal(100);
+  second->down.carry(100);
+  second = nullptr;
+  second = pair.flow();
+  second->up.carry(100);
+  EXPECT_THAT(events(*pair.relay), IsEmpty());
+  second->down.carry(100);
+  second->up.carry(100);
+  EXPECT_EQ(pair.relay->ending(id), Ending::kReset);
+  pair.relay->close(id, Ending::kReset);
+  second->down.carry(100);
+  second->up.carry(100);
+  EXPECT_TRUE(pair.client->settled() && pair.relay->settled());
+}
+
 }  // namespace
 }  // namespace refract::tunnel

@@ -315,6 +315,7 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
   } else if (visitor_) {
     visitor_->handle_decoy_record(data, now);
     if (visitor_->fell_back()) {
+      lane_.detach_unread();
       set_back(progress(), now);
     }
   } else if (tls_->state() == tls::Client::State::kEstablished && !is_misprofiled_) {

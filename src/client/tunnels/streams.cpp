@@ -21,6 +21,10 @@ constexpr size_t kMostArrived = 512;
 
 bool anywhere(const Session& /*session*/) { return true; }
 
+bool takes_second_dial(const tunnel::Destination& to) {
+  return to.port == 80 || to.port == 443 || to.is_association();
+}
+
 }  // namespace
 
 StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
@@ -211,16 +215,25 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
   }
 }
 
-// Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
-// and no byte twice. The first dial stays, since it may have had the only one that is served. For
-// the same reason a relay that is known to have dialled gets some time to come back.
+// A destination may serve only its first connection, while its kernel completes a second and takes
+// bytes on it. So a stream moves only if this relay cannot have read its request.
+//
+// A web server gets a second dial, as it does from browsers. No byte is sent twice, since none is
+// sent before the confirmation. The first dial stays, and one that is known of gets some time.
 void Streams::ask_elsewhere(const Session& session, Instant now) {
-  for (const auto& [within, id] : session.streams) {
+  for (const auto& [within, id] : absl::btree_map<tunnel::StreamId, StreamId>(session.streams)) {
     const Stream& stream = streams_.at(id);
+    if (stream.ready || stream.refusal) {
+      continue;
+    }
     const bool is_dialling =
         session.tunnel->unacknowledged(within) == 0 && now < stream.opened + kLongestWait;
-    if (!stream.ready && !stream.refusal && !is_dialling &&
-        std::ranges::all_of(stream.dials, &Session::seems_dead, &Dial::session)) {
+    if (!takes_second_dial(stream.destination)) {
+      if (session.tunnel->withhold(within)) {
+        go_on_without(id, session);
+      }
+    } else if (!is_dialling &&
+               std::ranges::all_of(stream.dials, &Session::seems_dead, &Dial::session)) {
       wait(id);
     }
   }

@@ -23,7 +23,7 @@ struct Event {
   StreamId stream = 0;
 };
 
-// Applications' streams. Each waits for a tunnel, and asks another relay too if that one seems
+// Applications' streams. Each waits for a tunnel, and may ask another relay if that one seems
 // dead. The first to reach the destination gets it. Only then does it carry bytes, and it lives and
 // dies with that tunnel.
 class Streams {
@@ -60,7 +60,7 @@ class Streams {
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
   // Asks its relay once for each stream that has found it full, and says when fewer wait.
   void ask_for_places(Session& session, bool takes_streams, Instant now) const;
-  // Has that tunnel's streams that are not yet ready wait for another as well.
+  // Has that tunnel's streams that are not yet ready wait for another, where that does no harm.
   void ask_elsewhere(const Session& session, Instant now);
   // The streams that wait do so for a relay that may yet be heard again.
   void prolong_waiting();
