@@ -32,6 +32,8 @@ class Connection {
   [[nodiscard]] virtual bool ended() const = 0;
   // It was reset or timed out, and takes no more. What arrived before can still be read.
   [[nodiscard]] virtual bool broken() const = 0;
+  // Of one that is broken: our window had long been shut, so the other side had more to send.
+  [[nodiscard]] virtual bool was_held_back() const { return false; }
   // Bytes that were written, and that the other side's TCP has not acknowledged. Nothing signals a
   // change.
   [[nodiscard]] virtual size_t undelivered() const = 0;

@@ -43,8 +43,10 @@ struct Frame {
     kClosed = 8,
     // On the control stream: the client has given the tunnel up.
     kLeft = 16,
-    // From the client: the program has gone, so nobody waits for the stream's bytes to arrive.
+    // Its sender's program or destination has gone, and takes no more bytes.
     kGone = 32,
+    // From the relay: the destination broke off with bytes that it had found no room for.
+    kCutShort = 64,
   };
 
   Type type = Type::kPadding;

@@ -51,6 +51,10 @@ void StreamEnd::report(Sending::Event event, const Parts& parts) {
   if (sending_ != before && sending_ == Sending::kFinished && !parts.tunnel.finished(parts.id)) {
     parts.tunnel.finish(parts.id);
   }
+  if (sending_ != before && sending_ == Sending::kBroken && !parts.connection.has_finished() &&
+      parts.connection.was_held_back()) {
+    parts.tunnel.announce_cut_short(parts.id);
+  }
 }
 
 void StreamEnd::report(Receiving::Event event, const Parts& parts) {
@@ -109,7 +113,7 @@ std::optional<Ending> StreamEnd::outcome(const Parts& parts) {
     }
   } else if (receiving_ >= Receiving::kFailing) {
     is_over = connection.broken() || is_error_due(parts) ||
-              (lost && tunnel.role() == Role::kClient && writes_in_vain(parts));
+              (tunnel.role() == Role::kClient && writes_in_vain(parts));
   } else if (receiving_ == Receiving::kDone && sending_ == Sending::kDelivered) {
     return Ending::kFinished;
   } else if (receiving_ == Receiving::kDone) {
@@ -187,14 +191,22 @@ size_t StreamEnd::drop_input(const Parts& parts) {
   return parts.connection.readable() ? parts.connection.read(room) : 0;
 }
 
-// The reader of a whole stream loses nothing by it, and may only be saying how far it has come.
+// Only a reset fails a write, and that drops the bytes which wait for the program. So it must be
+// known that they would not make the stream whole: a reader may only be saying how far it has come.
+// And while the tunnel lives, they are dropped only if it is their reader that holds them up.
 bool StreamEnd::writes_in_vain(const Parts& parts) {
-  const size_t sent = parts.tunnel.unacknowledged(parts.id) + parts.connection.backlog();
-  lost_at_ = std::min(lost_at_, parts.now);
-  if (parts.now < lost_at_ + kUnderWay) {
-    sent_when_lost_ = sent;
+  auto& [tunnel, id, connection, lost, now] = parts;
+  const bool is_behind = progressed_ != kNever;
+  if (!(lost && !tunnel.received_all(id)) && !(tunnel.is_cut_short(id) && is_behind)) {
+    in_vain_since_ = kNever;
+    return false;
   }
-  return sent > sent_when_lost_ && !parts.tunnel.received_all(parts.id);
+  const size_t sent = tunnel.unacknowledged(id) + connection.backlog();
+  in_vain_since_ = std::min(in_vain_since_, now);
+  if (now < in_vain_since_ + kUnderWay) {
+    sent_before_ = sent;
+  }
+  return sent > sent_before_;
 }
 
 bool StreamEnd::awaits_reader(const Parts& parts) {

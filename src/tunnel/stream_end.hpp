@@ -21,7 +21,8 @@ namespace refract::tunnel {
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
 //   The other side is then closed as if it had finished, since a reset may destroy unread bytes.
 // - Nor does any later error reset one who has a whole stream and its FIN, and has sent nothing.
-// - A program that writes to a lost tunnel gets its error at once, even if it is reading.
+// - A program that writes to a lost tunnel gets its error at once, even if it is reading. So does
+//   a slow reader whose destination broke off with more to send.
 class StreamEnd {
  public:
   static constexpr Duration kPatience = 30s;
@@ -81,9 +82,9 @@ class StreamEnd {
   // The `progressed_` since which its bytes were last dropped.
   Instant drained_for_ = kNever;
   size_t dropped_ = 0;
-  // When its tunnel was found lost, and how many of its bytes were waiting a little after that.
-  Instant lost_at_ = kNever;
-  size_t sent_when_lost_ = 0;
+  // Since when a write would bring its error, and how many of its bytes waited a little after that.
+  Instant in_vain_since_ = kNever;
+  size_t sent_before_ = 0;
   Instant next_look_ = kNever;
 };
 

@@ -1,6 +1,7 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/utsname.h>
 #include <netinet/tcp.h>
 
 #include "io/system/clock.hpp"
@@ -166,6 +167,27 @@ TEST_F(TcpSocketTest, AResetThatAWriteFoundIsNoCleanEnd) {
   }
   EXPECT_EQ(read_to_the_end(), "a prefix");
   EXPECT_FALSE(ours->ended());
+}
+
+TEST_F(TcpSocketTest, KnowsWhetherADestinationThatResetHadMoreToSend) {
+  if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, "6.2") < 0) {
+    GTEST_SKIP() << "this kernel does not tell its window";
+  }
+  for (const bool has_more : {false, true}) {
+    establish();
+    const Bytes bytes(10'000);
+    while (send(theirs.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) > 0 && has_more) {
+    }
+    ASSERT_TRUE(poll_until(poller, [&] {
+      tcp_info info{};
+      socklen_t size = sizeof info;
+      getsockopt(our_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+      return info.tcpi_last_data_recv > 500;
+    }));
+    reset_theirs();
+    ASSERT_TRUE(poll_until(poller, [&] { return ours->broken(); }));
+    EXPECT_EQ(ours->was_held_back(), has_more);
+  }
 }
 
 TEST_F(TcpSocketTest, NoticesAResetAfterTheDestinationsFin) {

@@ -18,6 +18,7 @@ struct Outsider final : Connection {
   [[nodiscard]] bool has_finished() const override { return sent_fin; }
   [[nodiscard]] bool ended() const override { return saw_fin; }
   [[nodiscard]] bool broken() const override { return sent_reset; }
+  [[nodiscard]] bool was_held_back() const override { return had_more; }
   [[nodiscard]] size_t undelivered() const override { return queued; }
   [[nodiscard]] bool is_fin_under_way() const override { return is_silent; }
   bool would_hear_reset() override { return !is_silent; }
@@ -58,6 +59,7 @@ struct Outsider final : Connection {
   bool sent_fin = false;
   bool saw_fin = false;
   bool sent_reset = false;
+  bool had_more = false;
   bool got_fin = false;
   bool closed = false;
 };
@@ -562,6 +564,31 @@ TEST_P(Player, DoesNotGoOnWritingToALostTunnel) {
   reader_.lost = true;
   write_lines(5s);
   EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(Player, NorToASiteThatBrokeOffWithMoreToSend) {
+  from_.unread = kMuch;
+  write_lines(5s);
+  from_.sent_reset = from_.had_more = true;
+  write_lines(5s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(Player, ButOneThatKeepsUpOrWritesNothingGetsEveryByteOfThat) {
+  from_.unread = kMuch;
+  from_.sent_reset = from_.had_more = true;
+  run(1min);
+  to_.appetite = kMuch;
+  write_lines(20s);
+  EXPECT_EQ(to_.got, kLittle + kMuch);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+// Such a site may only have given up an idle connection, behind a whole download.
+TEST_P(Player, AndAnyGetsEveryByteOfASiteThatResetWithNoneLeft) {
+  from_.sent_reset = true;
+  write_lines(15min);
+  EXPECT_EQ(to_.got, kLittle);
 }
 
 TEST_P(Player, NorToASiteThatHasReset) {

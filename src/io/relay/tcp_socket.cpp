@@ -22,8 +22,19 @@ static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
 // Each that has no port left takes about 0.1 ms to try.
 constexpr size_t kMostSourcesTried = 3;
 constexpr std::chrono::seconds kQuietInDoubt{10};
+constexpr Duration kLeastTimeHeldBack = 250ms;
 // Enough for 70 Mbit/s from a destination that is 15 ms away.
 constexpr int kNarrowWindow = 128 << 10;
+
+// Nothing before Linux 6.2. The field follows the last one that Debian 12's headers have.
+std::optional<uint32_t> offered_window(int socket) {
+  constexpr size_t kPlace = offsetof(tcp_info, tcpi_snd_wnd) / sizeof(uint32_t) + 1;
+  std::array<uint32_t, kPlace + 1> info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, info.data(), &size) == 0 && size == sizeof info
+             ? std::optional(info[kPlace])
+             : std::nullopt;
+}
 
 // Finds a connection that a NAT has turned back. Its source is then our address, the dialled one,
 // or that of the router which masquerades it.
@@ -107,6 +118,11 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   }
   [[nodiscard]] bool is_fin_under_way() const override {
     return !broken() && (owes_fin_ || os::unacknowledged(fd(), 1) > 0);
+  }
+  // A sender whose last byte just fills the window may reset as soon as that is acknowledged.
+  [[nodiscard]] bool was_held_back() const override {
+    return offered_window(fd()) == 0 &&
+           read_tcp_info(fd()).tcpi_last_data_recv * 1ms >= kLeastTimeHeldBack;
   }
   bool would_hear_reset() override { return timers_.is_answering(); }
   // A segment with data may be a repeat, from a destination that no longer hears us.
