@@ -52,7 +52,10 @@ void Device::handle_packet(ByteView packet, Instant now) {
 void Device::handle_syn(const tcp::Segment& syn, Instant now) {
   if (syn.destination.port == kDnsPort) {
     connections_.open(syn, std::nullopt, now);
-  } else if (const auto destination = destination_at(syn.destination)) {
+  } else if (auto destination = destination_at(syn.destination)) {
+    if (is_made_up(syn.destination.address)) {
+      destination->host = names_.spelling_for_stream(syn.destination.address);
+    }
     connections_.open(syn, destination, now);
   } else {
     connections_.reset(syn);
@@ -157,8 +160,7 @@ std::optional<tunnel::Destination> Device::destination_at(const Endpoint& target
   if (!host || target.port == 0 || (is_local(target.address) && !rules_.covers(*host))) {
     return std::nullopt;
   }
-  return tunnel::Destination{is_made_up(target.address) ? names_.spelling(target.address) : *host,
-                             target.port};
+  return tunnel::Destination{*host, target.port};
 }
 
 void Device::handle_ending(StreamId id, tunnel::Ending ending, Instant now) {

@@ -1,8 +1,6 @@
 #include "device/names.hpp"
 
-#include <absl/strings/ascii.h>
-
-#include <utility>
+#include "tunnel/spelling.hpp"
 
 namespace refract::device {
 
@@ -17,7 +15,7 @@ std::optional<IpAddress> Names::assign(const std::string& name) {
     return add(name, 0);
   }
   const Entry& known = use(found->second);
-  const bool is_due = known.has_had_datagram && saved_until_ >= known.given + kTimeToLive;
+  const bool is_due = saved_until_ >= known.renewal_due;
   return is_due ? add(name, known.renewals + 1).value_or(known.address) : known.address;
 }
 
@@ -59,21 +57,10 @@ std::optional<std::string> Names::name_at(const IpAddress& address) {
   return found == by_address_.end() ? std::nullopt : std::optional(use(found->second).name);
 }
 
-std::string Names::spelling_for_datagram(const IpAddress& address) {
-  by_address_.at(address)->has_had_datagram = true;
-  return spelling(address);
-}
-
-std::string Names::spelling(const IpAddress& address) const {
-  const Entry& entry = *by_address_.at(address);
-  std::string spelling = entry.name;
-  uint32_t bits = entry.renewals;
-  for (char& letter : spelling) {
-    if (absl::ascii_isalpha(letter) && std::exchange(bits, bits / 2) % 2 == 1) {
-      letter = absl::ascii_toupper(letter);
-    }
-  }
-  return spelling;
+std::string Names::spelling(const IpAddress& address, Duration life) {
+  Entry& entry = *by_address_.at(address);
+  entry.renewal_due = std::min(entry.renewal_due, entry.given + life);
+  return tunnel::spell(entry.name, entry.renewals);
 }
 
 const Names::Entry& Names::use(Place place) {

@@ -16,14 +16,16 @@ namespace refract::device {
 // The last quarter is rationed, so that a page which invents names needs a year to use it up.
 //
 // A program that looks a name up again must reach what the name means now, while a call that has
-// kept its address stays with its server. So once datagrams have gone to a name's address, its next
-// lookup gets a new one. Each has its own spelling in capitals and small letters, and a relay keeps
-// each spelling with its own server.
+// kept its address stays with its server. So once a name's address has been used, a later lookup
+// gets a new one. Each has its own spelling in capitals and small letters, and a relay keeps each
+// spelling with its own server.
 class Names {
  public:
   static constexpr size_t kMost = 65536;
   // For how long a program may take an answer to be current.
   static constexpr Duration kTimeToLive = 1s;
+  // A dial finds another server by itself if its own is dead, so there is less haste.
+  static constexpr Duration kLifeWithStreams = 1min;
   static constexpr uint32_t kReservedAtOnce = 512;
   // Stores the `first` of the next run, and returns whether that is safely done.
   using Reserve = std::function<bool(uint32_t)>;
@@ -37,8 +39,12 @@ class Names {
   std::optional<IpAddress> address_of(const std::string& name);
   std::optional<std::string> name_at(const IpAddress& address);
   // For these two, the address must have a name.
-  [[nodiscard]] std::string spelling(const IpAddress& address) const;
-  std::string spelling_for_datagram(const IpAddress& address);
+  std::string spelling_for_stream(const IpAddress& address) {
+    return spelling(address, kLifeWithStreams);
+  }
+  std::string spelling_for_datagram(const IpAddress& address) {
+    return spelling(address, kTimeToLive);
+  }
 
  private:
   static constexpr uint32_t kFirstRationed = kEndOfNames - (1 << 25);
@@ -50,11 +56,12 @@ class Names {
     Instant given;
     // How many addresses the name has had before.
     uint32_t renewals = 0;
-    bool has_had_datagram = false;
+    Instant renewal_due = kNever;
   };
   using Place = std::list<Entry>::iterator;
 
   std::optional<IpAddress> add(const std::string& name, uint32_t renewals);
+  std::string spelling(const IpAddress& address, Duration life);
   const Entry& use(Place place);
 
   uint32_t next_;

@@ -156,7 +156,7 @@ void PeerTable::add_spelling(const std::string& spelling, Found found, Instant n
     addresses = others.back()->second.addresses;
   }
   if (found) {
-    addresses = choose(spelling, *found, addresses);
+    addresses = choose(spelling, network_.candidates(spelling, *found), addresses);
   }
   if (std::ssize(others) == kMostSpellings) {
     names_.erase(others.front());

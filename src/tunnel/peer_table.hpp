@@ -50,6 +50,11 @@ class PeerTable {
                                              const IpAddress& /*server*/) const {
       return 0;
     }
+    // Those among which a new spelling chooses. It may join a server that is no longer listed.
+    [[nodiscard]] virtual std::vector<IpAddress> candidates(
+        const std::string& /*spelling*/, std::span<const IpAddress> found) const {
+      return {found.begin(), found.end()};
+    }
   };
 
   explicit PeerTable(Network& network) : network_(network) {}

@@ -49,7 +49,7 @@ TEST_F(DeviceTest, HoldsASynUntilTheRelayHasConnectedToItsName) {
   send(program, site, kSyn);
   send(program, site, kSyn);
   EXPECT_THAT(written, IsEmpty());
-  EXPECT_THAT(streams, ElementsAre(Pair(1, tunnel::Destination{"news.example", 443})));
+  EXPECT_THAT(streams, ElementsAre(Pair(1, tunnel::Destination{"news.examplE", 443})));
   device.handle_ready(1, now);
   EXPECT_EQ(segment().flags, kSyn);
   EXPECT_EQ(segment().destination, listener);
@@ -206,16 +206,32 @@ TEST_F(DeviceTest, ANameThatIsLookedUpAgainIsSpelledAnewOnlyForThoseWhoAsked) {
   const Endpoint first = look_up();
   wait(1s);
   EXPECT_EQ(look_up(), first) << "it has had no datagram";
-  EXPECT_EQ(spelling_of(first), "vpn.example");
+  EXPECT_EQ(spelling_of(first), "vpn.examplE");
   const Endpoint second = look_up();
-  EXPECT_EQ(spelling_of(second), "Vpn.example");
+  EXPECT_EQ(spelling_of(second), "Vpn.examplE");
   EXPECT_EQ(look_up(), second) << "the last answer is still current";
-  EXPECT_EQ(spelling_of(first), "vpn.example");
+  EXPECT_EQ(spelling_of(first), "vpn.examplE");
   wait(1s);
-  EXPECT_EQ(spelling_of(look_up()), "vPn.example");
+  EXPECT_EQ(spelling_of(look_up()), "vPn.examplE");
   send(program, second, kSyn);
-  EXPECT_EQ(streams.at(last).host, "Vpn.example");
+  EXPECT_EQ(streams.at(last).host, "Vpn.examplE");
   EXPECT_EQ(names.name_at(second.address), "vpn.example");
+}
+
+// A relay keeps its old address with its server, so only a new one follows a name that has moved.
+TEST_F(DeviceTest, SoIsOneThatHasHadAStreamOnceAMinute) {
+  const auto look_up = [&] {
+    send_udp(at("192.0.2.53:53"), query_for("ftp.example"));
+    return Endpoint{IpAddress::from_bytes(ByteView(written.at(0)).last(4)), 21};
+  };
+  const Endpoint first = look_up();
+  send(program, first, kSyn);
+  wait(Names::kLifeWithStreams - 1s);
+  EXPECT_EQ(look_up(), first);
+  wait(1s);
+  const Endpoint second = look_up();
+  send(program, second, kSyn);
+  EXPECT_EQ(streams.at(last).host, "Ftp.examplE");
 }
 
 TEST_F(DeviceTest, AnAnswerComesFromTheAddressThatItsRequestWentTo) {

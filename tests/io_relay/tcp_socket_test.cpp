@@ -1,8 +1,8 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
-#include <sys/utsname.h>
 #include <netinet/tcp.h>
+#include <sys/utsname.h>
 
 #include "io/system/clock.hpp"
 #include "io_relay/loopback.hpp"

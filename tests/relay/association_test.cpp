@@ -253,9 +253,41 @@ TEST_F(OneServerTest, NoClosedStreamOtherUserOrSilentServerHoldsADialBack) {
   EXPECT_EQ(by_tcp("call.example", {one, two}), two);
 }
 
-TEST_F(OneServerTest, SoTheyDoIfEachLookupListsAnotherServerAlone) {
-  ASSERT_EQ(by_udp("Call.example", {one}), one);
-  KNOWN_BUG(6240, { EXPECT_EQ(by_udp("Call.example", {two}), one); });
+TEST_F(OneServerTest, AKeptSpellingsDoSoThoughEachLookupListsAnotherServerAlone) {
+  ASSERT_EQ(by_udp("call.examplE", {one}), one);
+  EXPECT_EQ(by_udp("call.examplE", {two}), one);
+  EXPECT_EQ(by_tcp("call.examplE", {two}), one);
+  EXPECT_EQ(by_tcp("Call.examplE", {two}), two);
+  lag = 1600ms;
+  EXPECT_EQ(by_tcp("call.examplE", {two}), two) << "since its server is silent";
+}
+
+TEST_F(OneServerTest, AProxyUsersNameFollowsDns) {
+  for (const char* spelling : {"call.example", "Call.Example", "CALL.EXAMPLE"}) {
+    ASSERT_EQ(by_tcp(spelling, {one}), one);
+    EXPECT_EQ(by_tcp(spelling, {two}), two);
+    EXPECT_EQ(by_udp(spelling, {two}), two);
+  }
+}
+
+TEST_F(OneServerTest, AKeptSpellingsServerOutlastsItsConnectionForAWhile) {
+  const auto after = [&](Duration pause) {
+    client->close(id, tunnel::Ending::kReset);
+    for (const Instant end = now + pause; now < end; now += 1s) {
+      exchange(1);
+    }
+    return by_tcp("call.examplE", {two});
+  };
+  ASSERT_EQ(by_tcp("call.examplE", {one}), one);
+  EXPECT_EQ(after(ServersInUse::kLinger - 10s), one);
+  EXPECT_EQ(after(ServersInUse::kLinger), two);
+}
+
+TEST_F(OneServerTest, AndItsTunnel) {
+  ASSERT_EQ(by_tcp("call.examplE", {one}), one);
+  come_back();
+  const std::string reached = by_tcp("call.examplE", {two});
+  KNOWN_BUG(6240, { EXPECT_EQ(reached, one); });
 }
 
 }  // namespace

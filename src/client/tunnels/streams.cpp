@@ -1,5 +1,7 @@
 #include "client/tunnels/streams.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <ranges>
 
 namespace refract::client {
@@ -29,7 +31,7 @@ bool takes_second_dial(const tunnel::Destination& to) {
 
 StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
   const StreamId id = next_++;
-  streams_[id] = {destination, now};
+  streams_[id] = {destination, absl::AsciiStrToLower(destination.host), now};
   if (!destination.valid()) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
@@ -74,7 +76,7 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   if (stream.destination.is_association()) {
     session->calls.expect_answer(now);
   } else {
-    session->demand.opened_stream(stream.destination.host, *session->tunnel, now);
+    session->demand.opened_stream(stream.site, *session->tunnel, now);
   }
 }
 
@@ -93,7 +95,7 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
   absl::btree_map<std::string_view, size_t> dialled;
   for (const auto& [within, id] : session->streams) {
     const Stream& stream = streams_.at(id);
-    dialled[stream.destination.host] += stream.dialled >= session->seat.small_since() ? 1 : 0;
+    dialled[stream.site] += stream.dialled >= session->seat.small_since() ? 1 : 0;
   }
   bool keeps_up = !(room_is_scarce_ && session->tunnel->is_congested()) && !is_behind(*session);
   for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
@@ -102,8 +104,7 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
     } else if (keeps_up && session->tunnel->has_room() &&
-               ((stream.purpose != Purpose::kPage &&
-                 dialled[stream.destination.host]++ < kStreamsOfAChat) ||
+               ((stream.purpose != Purpose::kPage && dialled[stream.site]++ < kStreamsOfAChat) ||
                 now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);
@@ -383,8 +384,8 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
   stream.unanswered += bytes.size();
   spares_.wrote(id, bytes, stream.was_answered, now);
   stream.tunnel().write(stream.id(), bytes);
-  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(),
-                                           !stream.was_answered, stream.tunnel(), now);
+  stream.dials.at(0).session->demand.wrote(stream.site, bytes.size(), !stream.was_answered,
+                                           stream.tunnel(), now);
 }
 
 void Streams::finish(StreamId id) {
@@ -443,7 +444,7 @@ void Streams::close(StreamId id, tunnel::Ending ending) {
     hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
   }
   held_errors_.erase(id);
-  spares_.closed(id, streams_.at(id).destination.host);
+  spares_.closed(id, streams_.at(id).site);
   streams_.erase(id);
 }
 
@@ -506,8 +507,7 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
     stop_waiting(id);
     hang_up(id, [&](const Session& each) { return &each != &session; }, tunnel::Ending::kReset);
     stream.ready = true;
-    stream.is_spare =
-        !stream.destination.is_association() && spares_.holds(id, stream.destination.host, now);
+    stream.is_spare = !stream.destination.is_association() && spares_.holds(id, stream.site, now);
     if (!stream.is_spare) {
       events_.push_back({Event::Kind::kReady, id});
     }

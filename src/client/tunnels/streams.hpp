@@ -109,6 +109,8 @@ class Streams {
 
   struct Stream {
     tunnel::Destination destination;
+    // Its host in small letters, since one site has many spellings.
+    std::string site;
     Instant opened;
     Instant dialled{};
     // At most one in each tunnel, and exactly one once it is ready.

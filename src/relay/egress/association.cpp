@@ -3,6 +3,7 @@
 namespace refract::relay {
 
 void Association::send(const tunnel::Destination& to, ByteView payload, Instant now) {
+  egress_.servers().expire(now);
   if (policy_.permits_port(to.port)) {
     peers_.send(to, payload, now);
   }

@@ -73,6 +73,10 @@ class Association final : private tunnel::PeerTable::Network {
                                    const IpAddress& server) const override {
     return egress_.servers().seniority(claim_.tunnel(), spelling, server);
   }
+  [[nodiscard]] std::vector<IpAddress> candidates(const std::string& spelling,
+                                                  std::span<const IpAddress> found) const override {
+    return egress_.servers().candidates(claim_.tunnel(), spelling, found);
+  }
   DatagramSocket* open_socket(size_t socket, const IpAddress& peer);
   void count_sockets();
 

@@ -102,7 +102,7 @@ Dialer::State Dialer::advance(Instant now) {
 }
 
 void Dialer::note_winner(const Attempt& winner, Instant now) {
-  server_ = egress_.servers().use(claim_.tunnel(), spelling_, winner.address);
+  server_ = egress_.servers().connect(claim_.tunnel(), spelling_, winner.address, now);
   RecentFailures& failures = egress_.failures();
   for (const Attempt* earlier = attempts_.data(); earlier != &winner; ++earlier) {
     failures.note(Endpoint{earlier->address, port_}, now);
@@ -120,7 +120,8 @@ void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now)
   late_ipv6_.is_possible =
       lookup_->is_partial() && !needs_ipv6() && std::ranges::all_of(addresses, &IpAddress::is_v4);
   claim_.set_lookups(0);
-  choose(addresses, now);
+  egress_.servers().expire(now);
+  choose(egress_.servers().candidates(claim_.tunnel(), spelling_, addresses), now);
   lookup_.reset();
   listener_.handle_socket(now);
 }
