@@ -47,6 +47,9 @@ struct Frame {
     kGone = 32,
     // From the relay: the destination broke off with bytes that it had found no room for.
     kCutShort = 64,
+    // From the client: the program has only half-closed, and so would hear of an error. kGone
+    // overrules it.
+    kWaits = 128,
   };
 
   Type type = Type::kPadding;

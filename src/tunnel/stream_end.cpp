@@ -43,6 +43,9 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
   if (!ending && connection.broken()) {
     tunnel.announce_departure(id);
   }
+  if (!ending && tunnel.role() == Role::kClient && sending_ == Sending::kFinished) {
+    watch_half_close(parts);
+  }
   return ending;
 }
 
@@ -142,6 +145,26 @@ bool StreamEnd::has_lost_nothing(const Parts& parts) const {
   auto& [tunnel, id, connection, lost, now] = parts;
   return sent_fin_ && connection.undelivered() == 0 && !tunnel.has_written(id) && dropped_ == 0 &&
          connection.backlog() == 0;
+}
+
+// A FIN does not show the relay whether its program could still be given an error, which no byte
+// may follow. Most uploads are delivered, or their programs have closed, before that is looked at.
+void StreamEnd::watch_half_close(const Parts& parts) {
+  auto& [tunnel, id, connection, lost, now] = parts;
+  Instant due = next_sight_.value_or(tunnel.has_written(id) ? now + kUnderWay : kNever);
+  if (now >= due) {
+    const Connection::Insight program = connection.insight();
+    const bool waits = program.unread && !program.closed;
+    if (waits) {
+      tunnel.announce_wait(id);
+    } else if (was_seen_waiting_) {
+      tunnel.announce_departure(id);
+    }
+    was_seen_waiting_ = waits;
+    due = waits ? now + kLatestLook : kNever;
+  }
+  next_sight_ = due;
+  next_look_ = std::min(next_look_, due);
 }
 
 // One who is blocked in writing waits all through an outage, and must not wait anew for its error.

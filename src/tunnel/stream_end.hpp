@@ -59,6 +59,7 @@ class StreamEnd {
   [[nodiscard]] bool is_complete(const Parts& parts) const;
   [[nodiscard]] bool owes_only_its_end(const Parts& parts) const;
   [[nodiscard]] bool has_lost_nothing(const Parts& parts) const;
+  void watch_half_close(const Parts& parts);
   void count_patience(const Parts& parts);
   bool is_error_due(const Parts& parts);
   static size_t drop_input(const Parts& parts);
@@ -72,6 +73,10 @@ class StreamEnd {
   // What the connection has been told. Unlike the states, these outlast an error.
   bool sent_fin_ = false;
   bool closed_ = false;
+
+  // When to see whether a program that has finished sending is still there. Unset until it has.
+  std::optional<Instant> next_sight_;
+  bool was_seen_waiting_ = false;
 
   // The rest only times an error that waits for its reader.
   bool is_client_gone_ = false;

@@ -318,12 +318,19 @@ TEST_F(AbsenceTest, NoByteGoesOutOnceAnAbsentClientMayHaveResetItsProgram) {
   request.room = 0;
   client->write(id, upload);
   exchange();
-  const FakeEgress::Peer& finished = upload_to_a_hung_server();
+  const FakeEgress::Peer& half_closed = upload_to_a_hung_server();
+  client->announce_wait(id);
+  const FakeEgress::Peer& closed_later = upload_to_a_hung_server();
+  client->announce_wait(id);
+  client->announce_departure(id);
+  const FakeEgress::Peer& unseen = upload_to_a_hung_server();
   wait(kLongestOutage);
-  EXPECT_FALSE(request.got_reset());
+  EXPECT_FALSE(request.got_reset() || half_closed.got_reset());
   wait(kHorizon - kLongestOutage - 30s);
   EXPECT_TRUE(request.got_reset());
-  KNOWN_BUG(3300, { EXPECT_TRUE(finished.got_reset()) << "if its program only half-closed"; });
+  EXPECT_TRUE(half_closed.got_reset());
+  EXPECT_FALSE(closed_later.got_reset());
+  KNOWN_BUG(3300, { EXPECT_TRUE(unseen.got_reset()) << "if its program only half-closed"; });
 }
 
 // A censor passes the client's records, and of the relay's none or only the first bytes.

@@ -548,6 +548,41 @@ TEST_P(SilentSite, AndSoIsItsReset) {
   EXPECT_TRUE(!to_.closed && settled());
 }
 
+// Its site has taken none of the upload.
+struct FinishedProgram : StreamEndTest {
+  FinishedProgram() {
+    from_.unread = 1000;
+    from_.sent_fin = true;
+    to_.appetite = 0;
+    run(500ms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Upward, FinishedProgram, testing::Values(Role::kClient));
+
+TEST_P(FinishedProgram, IsSaidToWaitUntilItCloses) {
+  run(3s);
+  EXPECT_TRUE(pair_.relay->program_waits(1) && !pair_.relay->program_has_gone(1));
+  from_.inside.closed = true;
+  run(2s);
+  EXPECT_TRUE(pair_.relay->program_has_gone(1));
+  to_.appetite = 1000;
+  run(1s);
+  EXPECT_TRUE(to_.got == 1000 && to_.got_fin && to_.closed);
+}
+
+TEST_P(FinishedProgram, ButNotIfItClosesAtOnce) {
+  from_.inside.closed = true;
+  run(10s);
+  EXPECT_FALSE(pair_.relay->program_waits(1));
+}
+
+TEST_P(FinishedProgram, NorIfItCannotBeSeen) {
+  from_.inside = {};
+  run(10s);
+  EXPECT_FALSE(pair_.relay->program_waits(1));
+}
+
 // A program that plays a stream, and writes a line a second.
 class Player : public StreamEndTest {
  protected:

@@ -106,10 +106,11 @@ size_t Stream::move(size_t most, Instant now) {
 }
 
 // A client that is out of touch is about to reset its programs, and no byte may follow an error.
-// A program that has finished sending or has gone may get none, so its upload goes on.
+// A program that has closed gets none, so its upload goes on. One that has finished sending is
+// taken for closed, unless the client has seen it wait.
 bool Stream::may_fail_at_client() const {
-  return !tunnel_.peer_has_left() && !tunnel_.received_whole(id_) &&
-         !tunnel_.program_has_gone(id_) && !tunnel_.failing(id_);
+  return !tunnel_.peer_has_left() && !tunnel_.program_has_gone(id_) && !tunnel_.failing(id_) &&
+         (!tunnel_.received_whole(id_) || (tunnel_.program_waits(id_) && undelivered() > 0));
 }
 
 // In whole seconds, so that it seldom changes.
