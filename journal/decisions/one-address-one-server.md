@@ -14,4 +14,6 @@ Only the last option was built. The others lost on paper.
 | Go by the name, whatever its spelling | The device keeps an association for five minutes, so a new lookup would not get a program away from a dead server |
 | **Join the server to which the tunnel has a socket of that spelling, while it is listed** | Leaves bug 6240 |
 
+The third option came back later, for spellings that are marked as the device's: see [the tunnel of 0.6.1](tunnel-of-061.md).
+
 Older relays look a name with capitals up as it is, so they serve newer clients as before.

@@ -2,6 +2,7 @@
 
 import random
 import re
+import select
 import socket
 import ssl
 import time
@@ -9,15 +10,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab import faults, fleet, session
+from lab import faults, fleet, session, station
 from lab.plan import Options
 from lab.runtime import BIN, wait_until
 from lab.traffic import assets
 from lab.traffic.sites import ORIGIN
-from test_stream_ends import PORT, connect, read
+from test_stream_ends import PATIENCE, PORT, connect, read
 
 CUT_SECONDS = 12
 SOCKETS = ["ss", "-Htnoi", "dport", "=", PORT]
+DROP_SYNS = f"""table inet syns {{ chain input {{ type filter hook input priority 0
+    tcp dport {PORT} tcp flags == syn drop
+}}; }}"""
 BODY = random.Random(1).randbytes(400_000)
 POST = b"POST /pay HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s" % (len(BODY), BODY)
 ANSWER = b"HTTP/1.1 204 No Content\r\n\r\n"
@@ -58,6 +62,31 @@ def test_an_https_post_to_a_stalled_site_outlives_a_cut_and_a_loss_of_power_is_a
         with program, site:
             faults.wipe(lab, relay_of(lab, site), down_seconds=4)
             assert read(program) == (b"", "error")
+
+
+def test_a_paused_relays_dial_stays_the_only_one():
+    """The site's kernel drops the first SYNs, so that the relay pauses with a dial under way."""
+    with session.running("onedial", Options(taps=1, relays=2, clients=1)) as lab:
+        other, its_site = connect(lab)
+        relay = relay_of(lab, its_site)
+        lab.output("origin", ["nft", "-f", "-"], DROP_SYNS)
+        with lab.inside("origin"):
+            listener = socket.create_server(("", PORT))
+        with lab.inside("client0"):
+            program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
+        with other, its_site, listener, program:
+            program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
+            wait_until(lambda: "SYN-SENT" in lab.output(relay.name, SOCKETS), "the dial", PATIENCE)
+            faults.pause(lab, relay)
+            lab.output("origin", ["nft", "delete", "table", "inet", "syns"])
+            listener.settimeout(PATIENCE)
+            with listener.accept()[0] as served:
+                time.sleep(CUT_SECONDS + 3)
+                faults.resume(lab, relay)
+                assert read(program, 12)[0][3] == 0
+                program.sendall(b"once")
+                assert read(served, 4)[0] == b"once"
+                assert not select.select([listener], [], [], 0)[0]
 
 
 def test_a_firewall_that_refuses_for_a_relay_is_not_taken_for_its_death():

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import random
+import re
 import select
 import signal
 import socket
@@ -273,6 +274,23 @@ def fill_window(lab, program, destination):
         wait_until(lambda: has_arrived() or "backoff" in lab.output("client0", clients_end),
                    "a piece", PATIENCE)
     return sent
+
+
+@pytest.mark.skipif([*map(int, re.findall(r"\d+", os.uname().release)[:2])] < [6, 2],
+                    reason="the relay cannot read its window")
+def test_a_slow_readers_writes_fail_once_its_site_has_broken_off(lab):
+    program, destination = connect(lab)
+    with program, destination:
+        destination.setblocking(False)
+        while select.select([], [destination], [], 5)[1]:
+            destination.send(bytes(100_000))
+        reset(destination)
+        # It reads far less than the proxy holds, and would hear nothing before the end of that.
+        with pytest.raises(ConnectionError):
+            for _ in range(PATIENCE * 10):
+                assert program.recv(500)
+                program.sendall(b"next\n")
+                time.sleep(0.1)
 
 
 @pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="Linux counts those bytes exactly")

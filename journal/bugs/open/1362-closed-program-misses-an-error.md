@@ -15,4 +15,6 @@
 In the lab a program wrote 0.4 MB to a server that read nothing before it blocked, and 11.8 MB through the proxy. To a socket on its own machine that had a buffer of 4 KB and was never read, it wrote 2.0 MB, which its own kernel held. So no proxy on that machine can match plain TCP.
 The destination never takes such an upload for whole.
 
+**Nor could a new frame.** Suppose that the relay reported each byte that the destination has taken, and the client read nothing beyond those. The program's own kernel would still take 2.0 MB where plain TCP's took 0.4, since Linux sizes a send buffer by the segment, and loopback's is 64 KB. A program that writes 1 MB and closes has gone before the client can act.
+
 **Test.** `StreamEndTest.ASenderGetsNoFurtherAheadOfItsReaderThanOnPlainTcp` is expected to fail.
