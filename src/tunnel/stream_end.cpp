@@ -219,7 +219,7 @@ size_t StreamEnd::drop_input(const Parts& parts) {
 // And while the tunnel lives, they are dropped only if it is their reader that holds them up.
 bool StreamEnd::writes_in_vain(const Parts& parts) {
   auto& [tunnel, id, connection, lost, now] = parts;
-  const bool is_behind = progressed_ != kNever;
+  const bool is_behind = !tunnel.peek(id).empty();
   if (!(lost && !tunnel.received_all(id)) && !(tunnel.is_cut_short(id) && is_behind)) {
     in_vain_since_ = kNever;
     return false;

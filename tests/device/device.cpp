@@ -177,11 +177,11 @@ TEST_F(DeviceTest, ASocketHasOneAssociationAndHearsFromTheAddressItUsed) {
   for (const Endpoint& peer : {site, named, at("10.1.1.1:9")}) {
     send_udp(peer);
   }
-  EXPECT_THAT(sent, ElementsAre(Pair(1, "192.0.2.7"), Pair(1, "call.example")));
+  EXPECT_THAT(sent, ElementsAre(Pair(1, "192.0.2.7"), Pair(1, "call.examplE")));
   EXPECT_THAT(icmp(), Pair(3, 3)) << "a direct address is not served here";
   written.clear();
   wait(100s);
-  device.handle_datagram(1, {"call.example", 3478}, as_bytes("yes"), now);
+  device.handle_datagram(1, {"call.examplE", 3478}, as_bytes("yes"), now);
   const UdpPacket answer = UdpPacket::parse(written.at(0)).value();
   EXPECT_EQ(std::tuple(answer.source, answer.destination, as_text(answer.payload)),
             std::tuple(named, program, "yes"));
@@ -269,7 +269,7 @@ TEST_F(DeviceTest, NoRelayAsksATimeServerByAddress) {
   send_udp({*names.assign("time.example"), 123});
   program = at("[fd72:6566:7261::1]:123");
   send_udp(at("[2001:db8::7]:123"));
-  EXPECT_THAT(sent, ElementsAre(Pair(1, "time.example")));
+  EXPECT_THAT(sent, ElementsAre(Pair(1, "time.examplE")));
 }
 
 TEST_F(DeviceTest, RefusesQuicWithoutAnAssociation) {

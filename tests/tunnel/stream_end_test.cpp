@@ -614,6 +614,8 @@ TEST_P(Player, ButOneThatKeepsUpOrWritesNothingGetsEveryByteOfThat) {
   from_.sent_reset = from_.had_more = true;
   run(1min);
   to_.appetite = kMuch;
+  run(1500ms);
+  ASSERT_LT(to_.got, kMuch / 2 + kLittle);
   write_lines(20s);
   EXPECT_EQ(to_.got, kLittle + kMuch);
   EXPECT_EQ(reader_.ending, Ending::kReset);
