@@ -189,6 +189,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A browser's spare connections wait for the first](decisions/spare-dials.md)
 - [The safe browser gets a desktop of its own](decisions/the-safe-browsers-desktop.md)
 - [The tunnel's thresholds and corner cases](decisions/tunnel-corner-cases.md)
+- [What changes in the tunnel for 0.6.1](decisions/tunnel-of-061.md)
 - [Each end of a tunnel says what it knows](decisions/tunnel-says-what-it-knows.md)
 - [Reliability without timers](decisions/tunnel.md)
 - [On the whole device, UDP follows a new lookup](decisions/udp-follows-a-new-lookup.md)

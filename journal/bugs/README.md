@@ -72,7 +72,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 1329: a program that reads slowly goes on writing to a dead stream (partly fixed)](open/1329-slow-reader-writes-into-the-void.md)
 - [Bug 1361: a request that was given up arrived minutes later, beside its retry (open)](open/1361-given-up-request-arrives-late.md)
 - [Bug 1362: a program closes before the error that plain TCP would have given it (open)](open/1362-closed-program-misses-an-error.md)
-- [Bug 1363: a stream gets the connection that its destination does not serve (partly fixed)](open/1363-second-dial-is-not-the-served-one.md)
+- [Bug 1363: a stream gets the connection that its destination does not serve (fixed but for ports 80 and 443)](open/1363-second-dial-is-not-the-served-one.md)
 - [Bug 1365: a stream failed that opened as a relay lost power (not reproduced)](open/1365-stream-opens-as-power-fails.md)
 - [Bug 1381: faults in a tap's set-up let the decoy be heard (narrowed)](open/1381-faults-of-set-up.md)
 - [Bug 1382: an ordinary connection on a finished flow's ports was reset at another tap (narrowed)](open/1382-reused-ports-at-another-tap.md)
@@ -177,7 +177,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6221: when all machines stall and are far apart, streams are refused or dialled twice](open/6221-streams-are-refused-on-stalling-machines.md)
 - [Bug 6222: while taps stall, a rare flow shows an IP ID that no loss explains](open/6222-odd-ip-ids-while-taps-stall.md)
 - [Bug 6223: the rig of `bench stalls` can still lose a few of a tap's frames](open/6223-the-rig-can-still-lose-a-taps-frames.md)
-- [Bug 6240: a made-up address leads to several servers if its name lists others each time (open)](open/6240-a-name-that-lists-one-server-at-a-time.md)
+- [Bug 6240: a made-up address leads to several servers if its name lists others each time (partly fixed)](open/6240-a-name-that-lists-one-server-at-a-time.md)
 - [Bug 6260: a page that Chromium saved stays in the desktop's recent files](open/6260-chromiums-saved-pages-stay-in-the-recent-files.md)
 
 ## Fixed

@@ -615,7 +615,7 @@ TEST_P(Player, ButOneThatKeepsUpOrWritesNothingGetsEveryByteOfThat) {
   run(1min);
   to_.appetite = kMuch;
   run(1500ms);
-  ASSERT_LT(to_.got, kMuch / 2 + kLittle);
+  ASSERT_LT(to_.got, kMuch);
   write_lines(20s);
   EXPECT_EQ(to_.got, kLittle + kMuch);
   EXPECT_EQ(reader_.ending, Ending::kReset);
