@@ -278,12 +278,17 @@ def fill_window(lab, program, destination):
 
 @pytest.mark.skipif([*map(int, re.findall(r"\d+", os.uname().release)[:2])] < [6, 2],
                     reason="the relay cannot read its window")
+@pytest.mark.skipif(fleet.CLIENT.name != "refract-client", reason="the same rule runs everywhere")
 def test_a_slow_readers_writes_fail_once_its_site_has_broken_off(lab):
     program, destination = connect(lab)
     with program, destination:
         destination.setblocking(False)
-        while select.select([], [destination], [], 5)[1]:
-            destination.send(bytes(100_000))
+        queues = ["ss", "-Htn", "dport", "=", str(program.getsockname()[1])]
+        before = None
+        # Until every buffer on the way is full.
+        while before != (before := lab.output("client0", queues)):
+            while select.select([], [destination], [], 5)[1]:
+                destination.send(bytes(100_000))
         reset(destination)
         # It reads far less than the proxy holds, and would hear nothing before the end of that.
         with pytest.raises(ConnectionError):

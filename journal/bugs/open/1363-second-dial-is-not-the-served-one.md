@@ -9,7 +9,7 @@
 **Fix.** A stream leaves a silent relay only on proof: the relay is gone, or it cannot have read the request. The tunnel knows which flows have carried a request, and strikes out each that the decoy or another relay has answered. In doubt it stops repeating the request, or some probe would always be under way with a copy.
 The stream that is left behind is reset, and its request is sent only once that reset is acknowledged, so a relay that wakes does not dial. The wire is unchanged.
 
-**Cost.** A stream whose request left on a flow that the relay had already taken waits for proof. After a kill that takes about 4 s. After a loss of power or a long cut, the stream fails after 45 s, where it used to work after 3 s. An idle user's stream moves as before.
+**Cost.** A stream whose request left on a flow that the relay had already taken waits for proof. After a kill that takes over 3.3 s. After a loss of power or a long cut, the stream fails after 45 s, where it used to work after 3 s. An idle user's stream moves as before.
 
 ## What is left, and why
 
