@@ -14,7 +14,7 @@ from statistics import NormalDist, median
 from typing import Any
 
 from bench.report import Figure, parser, report
-from lab import profiles, session
+from lab import profiles, session, stalls
 from lab.classifier import (budget, builds, counts, in_service, newcomers, pools, scenarios, trial,
                             turns)
 from lab.classifier.capture import publish
@@ -86,6 +86,14 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--bundle", type=int, default=1, metavar="N",
                          help="links of unequal length in each route")
     options.add_argument("--untapped", type=int, default=0, metavar="N", help="of those links")
+    options.add_argument("--stalls", choices=("relays", "taps"), nargs="+", default=[],
+                         help="those machines stand still again and again")
+    options.add_argument("--stall-ms", type=float, default=stalls.Stalls.ms, metavar="MS",
+                         help="for so long each time")
+    options.add_argument("--stall-share", type=float, default=stalls.Stalls.share, metavar="SHARE",
+                         help="and for this share of the time")
+    options.add_argument("--backplane-ms", type=float, default=Options.backplane_ms, metavar="MS",
+                         help="the backplane's round trip")
     options.add_argument("--against", metavar="CHECKOUT",
                          help="judge that product and this one at once, each on half the cores")
     options.add_argument("--no-jitter", action="store_true")
@@ -103,6 +111,10 @@ def arguments() -> argparse.Namespace:
         options.error("--against goes with neither --profiles nor --with")
     if args.surveyed and (args.profiles or args.budget or args.persona != "chromium"):
         options.error("--surveyed goes with none of --profiles, --budget and --persona")
+    if args.stalls and (args.budget or args.flows != "refracted"):
+        options.error("--stalls goes with neither --budget nor --flows, which stop daemons too")
+    if not (args.stall_ms > 0 and 0 < args.stall_share < 1):
+        options.error("--stall-ms must be over 0, and --stall-share between 0 and 1")
     if args.lasting and not args.surveyed:
         options.error("--lasting goes with --surveyed")
     if args.bursts and args.budget:
@@ -124,7 +136,7 @@ def lab_options(args: argparse.Namespace) -> Options:
                    queue_ms=args.queue_ms, sawtooth=args.sawtooth, bundle=args.bundle,
                    untapped=args.untapped, surveyed=args.surveyed, bursts=args.bursts,
                    lasting=args.lasting, persona=args.persona, apart=True,
-                   client_flags=tuple(args.client_flags.split()))
+                   backplane_ms=args.backplane_ms, client_flags=tuple(args.client_flags.split()))
 
 
 def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
@@ -165,6 +177,9 @@ def record(args: argparse.Namespace) -> None:
             pools.fill(lab, pooled)
             newcomers.reinstall(lab)
         capture = partial(trial.record, lab, args.out, seconds, keep_capture=args.keep_capture)
+        for host in (host for kind in args.stalls for host in getattr(lab.plan, kind)):
+            stalls.start(lab, host, stalls.Stalls(args.stall_ms, args.stall_share),
+                         seconds + 10 * trial.WARM_UP_SECONDS)
         trial.start_load(lab, seconds + 2 * trial.WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
         time.sleep(trial.WARM_UP_SECONDS)
         if args.budget:
