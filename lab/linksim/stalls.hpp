@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "wire/time.hpp"
 
@@ -37,6 +38,19 @@ struct Stalls {
   [[nodiscard]] Instant resumes(Instant time) const {
     const Span stall = next(time);
     return stall.start <= time && time != kNever ? stall.end : time;
+  }
+
+  // For how long the machine has stood still within its last `running` of work before `time`.
+  [[nodiscard]] Duration stood_within(Duration running, Instant time) const {
+    Duration stood{};
+    for (Duration before = -1ns; stood != before;) {
+      before = std::exchange(stood, 0ns);
+      const Instant since = time - running - before;
+      for (Span stall = next(since); stall.start < time; stall = next(stall.end)) {
+        stood += std::min(stall.end, time) - std::max(stall.start, since);
+      }
+    }
+    return stood;
   }
 
   // SplitMix64's finaliser.

@@ -17,6 +17,9 @@ class Node {
   [[nodiscard]] Instant local_now() const { return to_local(world_.now()); }
   // Now, or the end of the stall in which the whole machine stands still.
   [[nodiscard]] Instant resumes() const { return stalls_.resumes(world_.now()); }
+  [[nodiscard]] Duration stood_within(Duration running) const {
+    return stalls_.stood_within(running, world_.now());
+  }
   template <typename Action>
   void when_running(const Action& action) {
     resumes() > world_.now() ? world_.timeline.at(resumes(), action) : action();

@@ -242,14 +242,15 @@ void Judge::client_passed(Connection& connection, const tcp::Segment& segment, b
   });
 }
 
-void Judge::server_passed(Connection& connection, const tcp::Segment& segment,
-                          Duration round_trip) {
+void Judge::server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip,
+                          Duration stood) {
   const Instant now = timeline_.now();
   connection.last_answered = now;
   connection.unanswered_since = kNever;
   connection.dark_tries.note_answer();
   connection.last_spoken = segment.flags == tcp::kRst ? connection.last_spoken : now;
-  if (const auto what = connection.view.server_sent(segment, now, round_trip); !what.empty()) {
+  if (const auto what = connection.view.server_sent(segment, now, round_trip, stood);
+      !what.empty()) {
     flaw(fmt::format("{}: {}",
                      connection.handed_off == kNever ? "on a plain flow" : "no decoy sends", what),
          connection);

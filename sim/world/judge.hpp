@@ -220,7 +220,8 @@ class Judge {
   // A tap has got a packet. A sound one is ready, and on the backplane.
   void client_passed(Connection& connection, const tcp::Segment& segment, bool tap_is_sound);
   // A packet has left the last tap on its way to the client. The first of these sees every one.
-  void server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip);
+  void server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip,
+                     Duration stood);
   void decoy_heard(Connection& connection, const tcp::Segment& segment);
   void relay_heard(Connection& connection, const tcp::Segment& segment, uint32_t epoch);
   // A tap did not pass a packet of an untagged flow on unchanged.

@@ -209,7 +209,8 @@ void Network::from_tap(unsigned tap, Side toward, ByteView packet, std::optional
   if (connection != nullptr && next >= taps.size()) {
     trace(epoch ? "relay is heard" : "decoy is heard", key, *segment);
     const Path& path = decoy_paths_[number_of(key.decoy.address)];
-    world_.judge.server_passed(*connection, *segment, path.up.delay + path.down.delay);
+    world_.judge.server_passed(*connection, *segment, path.up.delay + path.down.delay,
+                               world_.taps[tap]->stood_within(ServerView::kReordering));
     epoch ? world_.judge.relay_heard(*connection, *segment, *epoch)
           : world_.judge.decoy_heard(*connection, *segment);
   }

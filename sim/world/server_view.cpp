@@ -7,8 +7,6 @@
 namespace refract::sim {
 namespace {
 
-// No link here holds a packet back for longer, or doubles it later.
-constexpr Duration kReordering = 10ms;
 // A path's round trip is estimated, and its jitter is played either way.
 constexpr Duration kTolerance = 1ms;
 // A kernel answers at once.
@@ -30,15 +28,15 @@ void ServerView::client_sent(const tcp::Segment& segment, Instant now) {
 }
 
 std::string_view ServerView::server_sent(const tcp::Segment& segment, Instant now,
-                                         Duration round_trip) {
+                                         Duration round_trip, Duration stood) {
   if (segment.has(tcp::kSyn) && !syn_ack_) {
     syn_ack_ = segment;
   }
+  while (!from_server_.empty() && from_server_.front().time < now - kReordering - stood) {
+    from_server_.pop_front();
+  }
   if (!syn_ack_ || is_copy(segment, now)) {
     return {};
-  }
-  while (!from_server_.empty() && from_server_.front().time < now - kReordering) {
-    from_server_.pop_front();
   }
   from_server_.push_back({segment, segment.end(), now});
   const Instant latest_cause = now - round_trip + kTolerance;
@@ -57,9 +55,7 @@ bool ServerView::is_copy(const tcp::Segment& segment, Instant now) const {
     return !each.answered && each.header.ack == segment.seq && each.time > now - kLatestAnswer;
   };
   return std::ranges::any_of(from_server_,
-                             [&](const Passed& each) {
-                               return each.header == segment && each.time >= now - kReordering;
-                             }) &&
+                             [&](const Passed& each) { return each.header == segment; }) &&
          (segment.flags != tcp::kRst || std::ranges::none_of(from_client_, waits));
 }
 

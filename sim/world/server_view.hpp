@@ -14,9 +14,14 @@ namespace refract::sim {
 // point. The decoys' own packets are held to it too.
 class ServerView {
  public:
+  // No link here holds a packet back for longer, or doubles it later.
+  static constexpr Duration kReordering = 10ms;
+
   void client_sent(const tcp::Segment& segment, Instant now);
   // What no server could have done, or nothing. `round_trip` is the least from a tap to the decoy.
-  std::string_view server_sent(const tcp::Segment& segment, Instant now, Duration round_trip);
+  // The tap has `stood` still within its last kReordering of work, which holds a packet for longer.
+  std::string_view server_sent(const tcp::Segment& segment, Instant now, Duration round_trip,
+                               Duration stood = {});
 
   // A loss does both, so they are compared with their rates in plain flows.
   [[nodiscard]] bool skipped_ip_ids() const { return ip_id_span_ > ip_ids_seen_; }

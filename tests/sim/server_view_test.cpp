@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/linksim/stalls.hpp"
+
 namespace refract::sim {
 namespace {
 
@@ -51,6 +53,22 @@ TEST_F(ServerViewTest, AnAbortAndThenOneResetForEachSegment) {
   ask();
   EXPECT_EQ(send(reset_), "");
   EXPECT_THAT(send(from_socket(kAck, 104)), HasSubstr("after a reset"));
+}
+
+TEST_F(ServerViewTest, OnlyATapsStallHoldsAnOvertakenPacketForLong) {
+  const linksim::Stalls stalls{.length = 40ms, .share = 0.3, .from = now_ + 1s};
+  const linksim::Stalls::Span stall = stalls.next(now_);
+  const auto overtaken_by = [&](Duration lead, Instant until) {
+    ServerView view = view_;
+    const tcp::Segment first = from_socket(kAck, 104);
+    EXPECT_EQ(view.server_sent(from_socket(kAck, 104), stall.start - lead, kRoundTrip), "");
+    return view.server_sent(first, until, kRoundTrip,
+                            stalls.stood_within(ServerView::kReordering, until));
+  };
+  EXPECT_EQ(overtaken_by(9ms, stall.end), "");
+  EXPECT_THAT(overtaken_by(11ms, stall.end), HasSubstr("IP ID"));
+  EXPECT_THAT(overtaken_by(9ms, stall.end + 2ms), HasSubstr("IP ID"));
+  EXPECT_THAT(overtaken_by(41ms, stall.start - 1ms), HasSubstr("IP ID"));
 }
 
 TEST_F(ServerViewTest, NoAnswerComesSoonerThanTheDecoyCouldSendIt) {
