@@ -37,7 +37,7 @@ MUTANTS = [
     Mutant("2: a second gate is ignored", "relay/handoff/handoff.cpp",
            "failure_ = Outcome::kManyGates;", "", "none"),
     Mutant("3: any tap forwards the decoy", "tap/path/forward.hpp",
-           "host.scratch.counters.add(Count::kStrays);", "return Verdict::kToClient;", "reroute"),
+           "entry.has_strayed = 1;", "return Verdict::kToClient;", "reroute"),
     Mutant("4: the gate keeps no will", "tap/path/gate.hpp",
            "raw::assign(entry.will, claim.will);", "", "kill-relay"),
     Mutant("5: a repeated claim is refused", "tap/path/gate.hpp",

@@ -94,6 +94,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Tags and the handoff
 
+- [The decoy's early answer goes round by the relay](decisions/detour.md)
 - [A takeover before the first request](decisions/early-takeover.md)
 - [Packets forged with the decoy's address](decisions/forged-sources.md)
 - [The handoff's corner cases](decisions/handoff-corner-cases.md)

@@ -67,13 +67,17 @@ end:
       :: !handed_off && decoy_sent < (offered -> ANSWER : TICKET) -> decoy_sent++
       :: decoy_sent > 0
       fi;
-      handle_decoy_packet(route, decoy_sent)
+      if
+      :: may_detour(route) -> start_detour(route, decoy_sent)
+      :: handle_decoy_packet(route, decoy_sent)
+      fi
     }
   :: atomic {
       stray != 0 && unflushed == 0 ->
       packet = stray;
       stray = 0;
       if
+      :: is_trusted -> let_through(packet)
       :: taps[0].is_gate && taps[0].passed < MOST_PASSED -> handle_decoy_packet(0, packet)
       :: taps[1].is_gate && taps[1].passed < MOST_PASSED -> handle_decoy_packet(1, packet)
       :: skip

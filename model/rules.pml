@@ -12,6 +12,8 @@
 #define BOUNDARY 70        /* no claim inside a record */
 #define UNANSWERED 71      /* no claim once the answer has begun */
 #define COUNT 72           /* the gate compares the count of decoy packets */
+#define UNCOUNTED 73       /* a packet on a detour has not passed */
+#define JUDGED_AGAIN 74    /* and one that the relay sends back races the claim like any other */
 #define REPEATED_RESET 80  /* every silenced packet draws a reset */
 #define LINGER 90          /* an entry outlives its flow */
 #define SPARE_NEW 91       /* but lets a new connection on the same ports through */

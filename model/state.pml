@@ -69,7 +69,8 @@ bool decoy_alive = true;
 bool client_was_reset;
 byte decoy_sent;
 byte route; /* the tap that the decoy's packets cross */
-byte stray; /* a packet on its way to the gate */
+byte stray; /* a packet on its way to the gate: from another tap, or on a detour by the relay */
+bool is_trusted; /* the gate will pass it as it comes */
 byte unflushed; /* a packet that a tap has let through but not yet sent */
 byte silenced; /* packets since the flow closed */
 

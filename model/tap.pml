@@ -45,6 +45,18 @@ inline handle_decoy_packet(t, packet) {
   fi
 }
 
+/* The gate may send any packet round, whatever the relay has asked for. It may never come back. */
+#define may_detour(t) (taps[t].is_gate && (taps[t].phase == WATCHED || taps[t].phase == RELEASED))
+
+inline start_detour(t, packet) {
+  stray = packet;
+  is_trusted = !with(JUDGED_AGAIN);
+  if
+  :: !with(UNCOUNTED) -> taps[t].passed++; taps[t].passed_to = packet
+  :: else
+  fi
+}
+
 inline forget(t) {
   taps[t].phase = NONE;
   taps[t].epoch = 0;

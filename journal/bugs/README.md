@@ -175,10 +175,11 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6183: a decoy whose route begins to cross a tap is found late (open)](open/6183-a-newly-tapped-decoy-is-found-late.md)
 - [Bug 6220: on stalling machines a stream can crawl for so long that its destination gives up](open/6220-a-stream-crawls-on-stalling-machines.md)
 - [Bug 6221: when all machines stall and are far apart, streams are refused or dialled twice](open/6221-streams-are-refused-on-stalling-machines.md)
-- [Bug 6222: while taps stall, a rare flow shows an IP ID that no loss explains](open/6222-odd-ip-ids-while-taps-stall.md)
 - [Bug 6223: the rig of `bench stalls` can still lose a few of a tap's frames](open/6223-the-rig-can-still-lose-a-taps-frames.md)
 - [Bug 6240: a made-up address leads to several servers if its name lists others each time (partly fixed)](open/6240-a-name-that-lists-one-server-at-a-time.md)
 - [Bug 6260: a page that Chromium saved stays in the desktop's recent files](open/6260-chromiums-saved-pages-stay-in-the-recent-files.md)
+- [Bug 6360: a relay's stall stretches a reordering that it plays](open/6360-a-relays-stall-stretches-a-played-reordering.md)
+- [Bug 6361: the simulator's judge misses an abort that is played as lost](open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md)
 
 ## Fixed
 
@@ -1053,6 +1054,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6182: three more verdicts outlive their faults (fixed)](fixed/6182-verdicts-outlive-their-faults.md)
 - [Bug 6200: a full relay dropped a silent user's acknowledged bytes (fixed)](fixed/6200-a-full-relay-dropped-a-silent-users-bytes.md)
 - [Bug 6201: a stop dropped a closed program's upload in silence (fixed in a terminal)](fixed/6201-a-stop-dropped-a-closed-programs-upload.md)
+- [Bug 6222: while taps stall, a rare flow shows an IP ID that no loss explains](fixed/6222-odd-ip-ids-while-taps-stall.md)
 - [Bug 6230: a farewell that went to a missing address family waited for seconds](fixed/6230-a-farewell-went-to-a-missing-family.md)
 - [Bug 6231: a long stall on the way made the check measure a false pace](fixed/6231-a-long-stall-gave-a-false-pace.md)
 - [Bug 6241: a dangling link among the profiles stopped the start](fixed/6241-a-dangling-profile-stopped-the-start.md)

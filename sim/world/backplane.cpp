@@ -264,6 +264,7 @@ std::string name_of(Kind kind) {
                                                   {Kind::kDiverted, "Diverted"},
                                                   {Kind::kSilenced, "Silenced"},
                                                   {Kind::kStray, "Stray"},
+                                                  {Kind::kDetour, "Detour"},
                                                   {Kind::kEmit, "Emit"},
                                                   {Kind::kRecall, "Recall"},
                                                   {Kind::kRecalled, "Recalled"},

@@ -5,6 +5,7 @@
 #include "relay/egress/egress.hpp"
 #include "relay/egress/uplink.hpp"
 #include "relay/handoff/admission.hpp"
+#include "relay/handoff/detours.hpp"
 #include "relay/settings.hpp"
 #include "relay/taps/port.hpp"
 #include "relay/taps/wardens.hpp"
@@ -35,6 +36,7 @@ struct Context {
   crypto::TokenMint mint{settings->backplane_key()};
   Stats stats;
   Admission admission{stats, random};
+  Detours detours;
   Distances distances;
   Queues queues;
   SegmentSizes segment_sizes;

@@ -73,6 +73,8 @@ class alignas(kCacheLine) Flow final : private Timed {
     std::unique_ptr<Handoff> handoff;
     Instant deadline;
     Handoff::Wait wait;
+    // The decoy's answer is kept for the claim, and the deadline is when it must go back.
+    bool keeps_answer = false;
   };
   // The first claim is open, and may have won.
   struct Claiming {
@@ -136,6 +138,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   void handle_usual(ByteView packet, Instant at, Instant now);
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
+  void handle_detour(const backplane::Message& message, const Tap& gate, Instant at, Instant now);
   void handle_stray(ByteView packet, const Tap& tap, Instant now);
   void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at,
                           Instant now);

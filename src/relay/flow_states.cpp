@@ -35,6 +35,9 @@ void Flow::decide(Instant now) {
     give_up(*outcome, now);
   } else {
     following->wait = std::get<Handoff::Wait>(decision);
+    if (const auto from = following->handoff->next_detour()) {
+      notices_.ask_for_detour(*from, now);
+    }
   }
 }
 
@@ -154,7 +157,9 @@ void Flow::forget() {
 void Flow::expire(Instant now) {
   if (auto* following = std::get_if<Following>(&state_)) {
     following->deadline = notices_.born() + backplane::kLongestHandshake;
-    if (!following->handoff->wait_longer()) {
+    if (following->keeps_answer) {
+      give_up(Outcome::kDecoyAnswered, now);
+    } else if (!following->handoff->wait_longer()) {
       give_up(following->handoff->excuse(), now);
     }
   } else if (auto* asking = std::get_if<Asking>(&state_)) {

@@ -63,6 +63,19 @@ TEST(Fleet, ServesEachStreamAtItsFirstTryWhileAllMachinesStallAndAreFarApart) {
   KNOWN_BUG(6221, { EXPECT_EQ(harmed, 0); });
 }
 
+// Without detours, the decoy's answer takes one flow for every eleven that are won.
+TEST(Fleet, SeldomLosesToTheDecoysAnswerWhileAllMachinesStall) {
+  Scenario scenario{.backplane_ms = 8, .tap_stalls = {40ms, 0.3}, .relay_stalls = {40ms, 0.3}};
+  uint64_t lost = 0;
+  uint64_t won = 0;
+  for (; scenario.seed <= 4; ++scenario.seed) {
+    Report report = simulate(scenario);
+    lost += report.counts["relay: lost, decoy_answered"];
+    won += report.counts["handoffs"];
+  }
+  EXPECT_LT(20 * lost, won);
+}
+
 TEST(Fleet, WinsNoFlowOverABackplaneThatIsLongerThanTheWayToAnyDecoy) {
   Scenario scenario = calm();
   scenario.backplane_ms = 45;

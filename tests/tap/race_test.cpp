@@ -28,7 +28,7 @@ TEST(Race, AClaimWinsOnlyWithTheExactCountOfPacketsThatPassed) {
       Scratch scratch;
       Host host(memory.get(), scratch, ring, no_frame, now);
       for (int i = 0; i < 2000; ++i) {
-        passed += from_decoy(host, entry, now) == Verdict::kToClientAndBackplane ? 1 : 0;
+        passed += from_decoy(host, entry, true, now) == Verdict::kToClientAndBackplane ? 1 : 0;
       }
     };
     backplane::Claim claim;

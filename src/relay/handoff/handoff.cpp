@@ -234,6 +234,32 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   return make_claim(notices.flow());
 }
 
+// The gate is asked again once the client has sent that much without an offer. So while we are in
+// time, no packet goes round.
+std::optional<uint16_t> Handoff::next_detour() {
+  const Tap* gate = context_.port.find(route_.gate);
+  const Tap* up_tap = context_.port.find(route_.up_tap);
+  if (!following() || found_ || gate == nullptr || up_tap == nullptr ||
+      follower_->client_bytes().size() < std::max(kLeastHello, detour_from_)) {
+    return std::nullopt;
+  }
+  const tcp::Trace& trace = follower_->trace();
+  const auto trips = FirstTrips::of(trace);
+  const Duration to_decoy = trips ? trips->quicker() : trace.from_decoy.front().at - syn_.time;
+  const Duration to_shard = (up_tap->round_trip + gate->round_trip) / 2;
+  if (!std::exchange(is_watch_timed_, true)) {
+    context_.detours.add(watched_at_ - arrival(trace, kLeastHello), to_decoy, to_shard);
+  }
+  const auto end = context_.detours.are_wanted(to_decoy, to_shard)
+                       ? finder_.earliest_end(follower_->client_bytes(), follower_->decoy_bytes())
+                       : std::nullopt;
+  if (!end) {
+    return std::nullopt;
+  }
+  detour_from_ = *end;
+  return std::min<size_t>(*end, UINT16_MAX);
+}
+
 Outcome Handoff::end_race(Outcome outcome) {
   const Instant hello = arrival(follower_->trace(), kLeastHello);
   const bool met_queue =

@@ -61,12 +61,15 @@ class Handoff {
 
   // Whether to claim now, to give up, or neither. Not to be asked while a claim is open.
   Decision decide(const Notices& notices, Instant now);
+  // After a Wait: the Watch::detour_from that the gate should be sent now, if any.
+  std::optional<uint16_t> next_detour();
   // Why the flow is given up if time runs out now.
   [[nodiscard]] Outcome excuse() const;
   // After the claim that decide() last returned has won.
   Takeover take() &&;
 
   [[nodiscard]] bool following() const { return follower_.has_value(); }
+  [[nodiscard]] bool has_offer() const { return found_.has_value(); }
   [[nodiscard]] uint16_t gate() const { return route_.gate; }
   // When the offer passed the up tap.
   [[nodiscard]] Instant offered_at() const;
@@ -109,6 +112,8 @@ class Handoff {
   uint64_t jitter_seed_ = context_.random.u64();
   uint32_t passed_ = 0;
   bool has_strayed_ = false;
+  bool is_watch_timed_ = false;
+  size_t detour_from_ = 0;
   std::optional<Counted> slow_;
   std::bitset<tcp::Follower::kMaxSegments> copies_;
 

@@ -113,6 +113,14 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
   return std::nullopt;
 }
 
+std::optional<size_t> OfferFinder::earliest_end(ByteView client_bytes, ByteView decoy_bytes) {
+  server_random_ = server_random_ ? server_random_ : find_server_random(decoy_bytes);
+  if (!server_random_) {
+    return std::nullopt;
+  }
+  return std::max(searched_ + cover::kRecordFrame + crypto::kOfferChars, client_bytes.size()) + 1;
+}
+
 std::optional<crypto::SpelledOffer> OfferFinder::offer_in(ByteView record) const {
   const auto under = [&](const crypto::Hasher& earlier) {
     return crypto::find_offer(record.subspan(tls::kHeaderSize),

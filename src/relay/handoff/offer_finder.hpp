@@ -33,6 +33,9 @@ class OfferFinder {
 
   // Both arguments hold all of their direction so far.
   std::optional<FoundOffer> search(ByteView client_bytes, ByteView decoy_bytes);
+  // After a search that found nothing: the fewest bytes of the client's that can hold the offer.
+  // Nothing before the decoy has accepted a hello, since a second one may yet come.
+  std::optional<size_t> earliest_end(ByteView client_bytes, ByteView decoy_bytes);
   // No more bytes can bring an offer.
   [[nodiscard]] bool exhausted() const { return records_left_ == 0; }
   // A record that was long enough for the offer has not held it.

@@ -24,6 +24,17 @@ void Notices::watch(const backplane::Passed& syn, Instant now) {
   announce(Kind::kWatch, now);
 }
 
+// A gate that knows no detours takes this for a repeat of the watch.
+void Notices::ask_for_detour(uint16_t from, Instant now) {
+  context_.port.send(*context_.port.find(gate_),
+                     backplane::Watch{.flow = flow_,
+                                      .gate = gate_,
+                                      .detour_from = from,
+                                      .age = age(now),
+                                      .syn_timestamp = syn_timestamp_},
+                     now);
+}
+
 void Notices::claim(const backplane::Claim& claim, Instant in_time_until, Instant now) {
   in_time_until_ = in_time_until;
   claim_ = std::make_unique<backplane::Claim>(claim);

@@ -20,6 +20,8 @@ class Notices {
   void learn_syn_timestamp(uint32_t value) { syn_timestamp_ = value != 0 ? value : syn_timestamp_; }
 
   void watch(const backplane::Passed& syn, Instant now);
+  // Once the gate is known. It is not repeated: without a detour, the claim races as usual.
+  void ask_for_detour(uint16_t from, Instant now);
   // After `in_time_until` the repeats can no longer win.
   void claim(const backplane::Claim& claim, Instant in_time_until, Instant now);
   // The gate has answered the claim, or it can no longer win.

@@ -164,6 +164,11 @@ inline Verdict handle_carried(Exchange& exchange) {
                      unwrap(host, *entry)
                  ? Verdict::kAsFromDecoy
                  : Verdict::kDrop;
+    case Kind::kDetour:
+      return is_gate && ends_detour(*entry, exchange.scratch.header.number, exchange.now) &&
+                     unwrap(host, *entry)
+                 ? Verdict::kAsFromDecoy
+                 : Verdict::kDrop;
     case Kind::kRecall:
       return is_live && entry->state().owner == exchange.sender
                  ? answer_recall(host, *entry, is_gate)

@@ -49,6 +49,9 @@ inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
                           ? backplane::kInDoubt
                           : backplane::kOfAnotherConnection;
     }
+  } else if (const uint8_t number = detour_number(host.scratch.head); number != 0) {
+    header.kind = Kind::kDetour;
+    header.number = number;
   } else if (entry.gate != host.shared.self.id.node) {
     header.kind = Kind::kStray;
     // The relay knows where the gate is, if this tap does not.

@@ -5,6 +5,7 @@
 #include "tap/path/client_side.hpp"
 #include "tap/path/compose.hpp"
 #include "tap/path/decoy_side.hpp"
+#include "tap/path/detour.hpp"
 #include "tap/path/holes.hpp"
 #include "tap/path/old_socket.hpp"
 #include "tap/path/reuse.hpp"
@@ -149,8 +150,12 @@ inline void mirror_again(Host& host, Hash hash, FlowState state, Side side) {
   }
 }
 
-inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
+inline Verdict from_decoy(Host& host, Entry& entry, bool may_detour, Instant now) {
   FlowState state = entry.state();
+  if (may_detour && takes_detour(host, entry, state, now)) {
+    host.scratch.counters.add(Count::kStrays);
+    return Verdict::kToBackplane;
+  }
   const bool is_gate = entry.gate == host.shared.self.id.node;
   if (state.phase == Phase::kWatched && is_gate) {
     // The step that races the claim: whichever comes first decides about this packet.
@@ -195,8 +200,9 @@ inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
   return is_another || is_closed;
 }
 
-// For the packet that scratch.layout describes.
-inline Verdict forward_located(Host& host, Side side) {
+// For the packet that scratch.layout describes. Only a whole segment that has come straight from
+// the link may take a detour.
+inline Verdict forward_located(Host& host, Side side, bool may_detour = false) {
   const Layout& layout = host.scratch.layout;
   const Hash hash = hash_of(host, layout.flow);
   if (side == Side::kDecoy && layout.payload_size() > 0 &&
@@ -218,8 +224,8 @@ inline Verdict forward_located(Host& host, Side side) {
     }
     if (entry->is_live(now) &&
         (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {
-      const Verdict verdict =
-          side == Side::kClient ? from_client(host, *entry, now) : from_decoy(host, *entry, now);
+      const Verdict verdict = side == Side::kClient ? from_client(host, *entry, now)
+                                                    : from_decoy(host, *entry, may_detour, now);
       // The decoy's packet may be of a later connection, which this tap has yet to be told of.
       if ((verdict == Verdict::kToClient || verdict == Verdict::kToClientAndBackplane) &&
           holds_back(host)) {
@@ -304,7 +310,7 @@ inline Verdict forward_from_decoy(Host& host) {
     if (layout.has(Layout::kSyn)) {
       note_next_hop(host);
     }
-    return forward_located(host, Side::kDecoy);
+    return forward_located(host, Side::kDecoy, true);
   }
   const bool may_be_of_a_flow = layout.is_fragment || layout.has_extensions ||
                                 layout.protocol == frame::kIcmp ||

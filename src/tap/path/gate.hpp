@@ -71,6 +71,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.last.time = Instant{};
   entry.last.size = 0;
   entry.will.size = 0;
+  entry.will.detour = {};
   raw::clear(entry.will.history);
 }
 

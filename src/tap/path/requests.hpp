@@ -262,7 +262,9 @@ inline bool handle_request(Exchange& exchange) {
   const Kind kind = exchange.scratch.header.kind;
   const FlowId& flow = exchange.request<FlowId>();
   const Hash hash = hash_of(exchange.host, flow);
-  if (kind != Kind::kClaim && kind < Kind::kRestoreReply) {
+  const uint16_t detour_from =
+      kind == Kind::kWatch ? exchange.request<backplane::Watch>().detour_from : 0;
+  if (kind != Kind::kClaim && kind < Kind::kRestoreReply && detour_from == 0) {
     return answer_notice(exchange, hash);
   }
   if (kind == Kind::kInquiryReply &&
@@ -287,6 +289,9 @@ inline bool handle_request(Exchange& exchange) {
   entry = holds(entry, flow, exchange.now) ? entry : nullptr;
   if (kind == Kind::kClaim) {
     return answer_claim(exchange, entry);
+  }
+  if (entry != nullptr && kind == Kind::kWatch && exchange.is_gate_of(*entry)) {
+    ask_for_detour(*entry, exchange.request<backplane::Watch>().detour_from, exchange.sender);
   }
   if (entry != nullptr && kind == Kind::kInquiryReply) {
     hear_inquiry(exchange.host, *entry, exchange.request<backplane::Inquiry>(), exchange.now);

@@ -39,6 +39,11 @@ inline constexpr Duration kWatchSpread = 2 * kSilence;
 // A tap waits so long before it lists its entries for a wiped one, so it has every watch that the
 // other had stored. A relay may misjudge each tap's clock by half a round trip.
 inline constexpr Duration kWitnessWait = kWatchSpread + kSilence;
+// A detour ends so long after its first packet, and what is still away is lost. No client's TCP
+// tries again sooner.
+inline constexpr Duration kLongestDetour = 2 * kSilence;
+// A relay keeps those packets for so long, unless its claim is open.
+inline constexpr Duration kDetourPatience = kSilence;
 // A relay waits so long for the offer.
 inline constexpr Duration kOfferTimeout = 4s;
 // It waits until so long after the SYN if the handshake is merely slow, as behind a full queue or

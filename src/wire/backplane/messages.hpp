@@ -56,8 +56,11 @@ enum class Kind : uint8_t {
   kRecalled,   // That packet. Or the blank, and in `number` where to go on, unless it is gone.
   kStraggler,  // From the client of a closed flow, for any relay to answer. `number` is a
                // DecoyPath. That relay shows it to the other taps, so that the gate closes too.
-  kReset,  // The answer of a relay that has no TCP for the flow, through the same tap. `number` is
-           // reset_number(). From a tap it may also be a RST for the decoy.
+  kReset,   // The answer of a relay that has no TCP for the flow, through the same tap. `number` is
+            // reset_number(). From a tap it may also be a RST for the decoy.
+  kDetour,  // A decoy's packet that its gate has neither passed nor counted: see
+            // Watch::detour_from.
+            // The relay may send it back. Both ways, `number` counts such packets, from 1.
 
   // The body is the struct of the same name. A tap answers in XDP, and the asker repeats.
   // In Own, Release, Restore and a ClaimReply that grants, `number` is Watch::syn_timestamp.
@@ -252,7 +255,9 @@ struct Watch {
 
   FlowId flow;
   uint16_t gate = 0;  // 0 until it is known
-  uint16_t unused = 0;
+  // Unless 0, this only asks the gate of a stored watch for a detour, from the first packet that
+  // acknowledges so many of the client's bytes. It needs no answer.
+  uint16_t detour_from = 0;
   Age age;
   // The TCP timestamp of the client's SYN, or 0. It tells the decoy's old socket from a later one.
   uint32_t syn_timestamp = 0;
@@ -283,6 +288,15 @@ struct WatchReply {
   Passed syn_ack;
 };
 
+// A gate's notes on the packets that it sends round by the relay (tap/path/detour.hpp).
+struct Detour {
+  uint16_t from = 0;   // as in a Watch
+  uint16_t began = 0;  // in about milliseconds, which wrap
+  // The numbers of the last packet that left, and of the last that came back.
+  uint8_t sent = 0;
+  uint8_t returned = 0;
+};
+
 // The relay seals the bytes, and a tap does not look inside. The gate adds the history.
 struct alignas(8) Will {
   static constexpr size_t kMaxSize = 120;
@@ -290,7 +304,8 @@ struct alignas(8) Will {
   ByteArray<kMaxSize> bytes{};
   History history;
   uint16_t size = 0;
-  ByteArray<6> unused{};
+  // Zeros in a message, so the claim that wins ends the detour.
+  Detour detour;
 
   [[nodiscard]] ByteView view() const { return {bytes.data(), std::min<size_t>(size, kMaxSize)}; }
 };
