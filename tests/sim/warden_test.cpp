@@ -258,8 +258,10 @@ TEST(Warden, CountsEachTakeBackOnceHoweverBriefOrLong) {
 }
 
 // The decoys' packets that clients get, once all routes cross a link that was taken back.
-uint64_t heard_after_a_take_back(bool tap_is_reached, Plant plant = Plant::kNone) {
+uint64_t heard_after_a_take_back(bool tap_is_reached, Plant plant = Plant::kNone,
+                                 uint64_t seed = 1) {
   Scenario scenario = Stage::with(plant);
+  scenario.seed = seed;
   scenario.sockets = true;
   Stage stage(scenario);
   stage.lose_tap();
@@ -275,9 +277,15 @@ uint64_t heard_after_a_take_back(bool tap_is_reached, Plant plant = Plant::kNone
   return stage.count("counted apart: untapped-route, decoys' packets");
 }
 
+// An impatient hook is only a moment ahead of the recall, and a packet meets that moment in about
+// one run of four. The real hook must pass that run too.
 TEST(Warden, RecallsATapBeforeItsLinkIsTakenBackByHand) {
-  EXPECT_EQ(heard_after_a_take_back(true), 0);
-  EXPECT_GT(heard_after_a_take_back(true, Plant::kImpatientHook), 0);
+  uint64_t heard_if_impatient = 0;
+  for (uint64_t seed = 1; seed <= 40 && heard_if_impatient == 0; ++seed) {
+    EXPECT_EQ(heard_after_a_take_back(true, Plant::kNone, seed), 0);
+    heard_if_impatient = heard_after_a_take_back(true, Plant::kImpatientHook, seed);
+  }
+  EXPECT_GT(heard_if_impatient, 0);
 }
 
 TEST(Warden, NoDecoyIsHeardOnTheLinkOfACutOffTapThatIsTakenBackByHand) {
