@@ -126,7 +126,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2003: idle tunnels keep a new user out for a minute (open)](open/2003-idle-tunnels-keep-newcomers-out.md)
 - [Bug 2026: a late resolver costs minutes on a network with only IPv6 (open)](open/2026-a-late-resolver-delays-the-nat64.md)
 - [Bug 2100: a successor aborted a sound flow on a guess (narrowed)](open/2100-a-successor-aborts-on-a-guess.md)
-- [Bug 2101: a first owner's timestamp fitted no socket (open)](open/2101-a-break-in-a-timestamp.md)
 - [Bug 2180: an open page takes the whole ration of addresses (open)](open/2180-an-open-page-takes-the-ration-of-addresses.md)
 - [Bug 2181: after `down`, a query for the device's name server leaves in the clear (open)](open/2181-a-query-for-the-devices-server-leaves-after-down.md)
 - [Bug 2300: a succession left a mark in two flows' headers (open)](open/2300-a-mark-in-the-headers-at-a-succession.md)
@@ -151,7 +150,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
-- [Bug 5105: flows on a bundle's longer members are answered too soon (open)](open/5105-a-bundles-longer-member-is-answered-too-soon.md)
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
 - [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
@@ -163,8 +161,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5900: the client says "Connected" while no page can load (open)](open/5900-connected-while-no-page-can-load.md)
 - [Bug 5903: an idle client stays "Connected" through any outage (open)](open/5903-an-idle-client-stays-connected.md)
 - [Bug 5909: packets leave after Disconnect in an outage (open)](open/5909-packets-leave-after-disconnect.md)
-- [Bug 6001: behind a backplane that it knows to be too narrow, a relay still takes flows (open)](open/6001-a-narrow-backplane-hangs-the-flows-it-takes.md)
-- [Bug 6002: one tap's lossy cable makes an idle relay ration other route groups (open)](open/6002-one-lossy-cable-rations-other-groups.md)
 - [Bug 6084: a program can crash if it exits while another thread is in `refract_start`](open/6084-an-exit-during-a-start-crashes.md)
 - [Bug 6085: a forked child keeps the client's connections to decoys open](open/6085-a-fork-keeps-decoy-flows-open.md)
 - [Bug 6095: `drain` passes a tap on the way back whose users are quiet (open)](open/6095-drain-passes-quiet-way-back.md)
@@ -867,6 +863,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 2044: the check refuses a sound CUBIC site without SACK](fixed/2044-a-sound-site-without-sack.md)
 - [Bug 2045: the first survey after the upgrade lists a site that was unlisted by hand](fixed/2045-the-upgrade-relists.md)
 - [Bug 2046: the upgrade stopped a station with one tap for 270 s](fixed/2046-upgrade-of-a-lone-tap.md)
+- [Bug 2101: a first owner's timestamp fitted no socket (fixed)](fixed/2101-a-break-in-a-timestamp.md)
 - [Bug 2120: a shard miscounted its streams after some had given way](fixed/2120-streams-that-gave-way-are-miscounted.md)
 - [Bug 2121: absent users were shed for someone who was refused all the same](fixed/2121-shed-for-one-who-is-refused.md)
 - [Bug 2122: a leftover that lacked only its FIN never gave way](fixed/2122-a-lone-fin-never-gives-way.md)
@@ -935,6 +932,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5102: a warden that had lost touch with its hook answered for an open link (fixed)](fixed/5102-a-warden-stood-in-for-an-open-link.md)
 - [Bug 5103: the hook said `closed` of a link that another route crossed again (fixed)](fixed/5103-a-closed-link-carried-a-route-again.md)
 - [Bug 5104: the outage of a tap that no route crosses resets long flows (fixed)](fixed/5104-an-idle-taps-outage-resets-long-flows.md)
+- [Bug 5105: flows on a bundle's longer members are answered too soon (fixed)](fixed/5105-a-bundles-longer-member-is-answered-too-soon.md)
 - [Bug 5106: a session with no routes kept the warden from closing any link (fixed)](fixed/5106-a-session-without-routes-disarmed-the-warden.md)
 - [Bug 5200: closing the browser undid "Erase everything"](fixed/5200-closing-the-browser-undid-the-wipe.md)
 - [Bug 5201: the client deleted the user's own files](fixed/5201-the-client-deleted-the-users-files.md)
@@ -996,6 +994,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5950: flows that died together got a good decoy shunned (fixed)](fixed/5950-lost-flows-shun-good-decoys.md)
 - [Bug 5951: lost acknowledgements halt a download (fixed)](fixed/5951-lost-acks-halt-a-download.md)
 - [Bug 6000: after a restart with fewer shards, the other shards' streams got no error (fixed)](fixed/6000-streams-of-a-shard-that-was-left-out-hung.md)
+- [Bug 6001: behind a backplane that it knows to be too narrow, a relay still takes flows (fixed)](fixed/6001-a-narrow-backplane-hangs-the-flows-it-takes.md)
+- [Bug 6002: one tap's lossy cable makes an idle relay ration other route groups (fixed)](fixed/6002-one-lossy-cable-rations-other-groups.md)
 - [Bug 6020: a fixed UDP port stayed with a dead relay](fixed/6020-a-fixed-port-stayed-with-a-dead-relay.md)
 - [Bug 6021: a stop left the programs of a parent's device waiting](fixed/6021-a-stop-left-a-parents-programs-waiting.md)
 - [Bug 6022: a restart left the programs of a parent's device waiting](fixed/6022-a-restart-left-a-parents-programs-waiting.md)

@@ -22,7 +22,7 @@ They ran on b8fecf73, two at a time, on a machine that six other labs and their 
 No decoy was heard, no byte was wrong, and no stream was lost.
 
 **The breaks in `crashes` came with a stall of the lab.** Both broken timestamps fell in one instant. The one that was read is in the real decoy's own handshake, whose SYN-ACK had been held for a second. Eight of the ten skips came in the next two seconds, and the other two in one further instant.
-A second is how long Linux lets a real-time thread keep a core, and the link simulators of several labs shared cores. That is a guess, but it also fits [bug 2101](../bugs/open/2101-a-break-in-a-timestamp.md). The longest time from a kill to an error was 6.2 s, against 5.
+A second is how long Linux lets a real-time thread keep a core, and the link simulators of several labs shared cores. That is a guess, but it also fits [bug 2101](../bugs/fixed/2101-a-break-in-a-timestamp.md). The longest time from a kill to an error was 6.2 s, against 5.
 
 ## The simulator
 

@@ -19,7 +19,7 @@ It was held against what [final errors](../decisions/final-errors.md) promise.
 | The old figure is published | It is: 12.95 and 10.74 s after a loss of power of 8 s |
 
 The longer round of faults had also left `absences` four losses of power in place of six, so it now lasts 220 s. Both limits of 5 s are goals, which fail no check. So was the old one.
-Run 198936 had one tell, which is described under [bug 2101](../bugs/open/2101-a-break-in-a-timestamp.md).
+Run 198936 had one tell, which is described under [bug 2101](../bugs/fixed/2101-a-break-in-a-timestamp.md).
 
 `egress`, in which every stream must now outlive a dead uplink, **failed** in its one run here, with two `long_wait` and two `silent_cut`: [bug 3493](../bugs/fixed/3493-streams-wait-on-after-a-dead-uplink.md).
 

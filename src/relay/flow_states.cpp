@@ -29,6 +29,10 @@ void Flow::decide(Instant now) {
     if (context_.group.has_lost_stand_in(notices_.flow().key.client.address, now)) {
       return give_up(Outcome::kTapSilent, now);
     }
+    // No full segment of ours would reach the client.
+    if (context_.port.find(notices_.gate())->full_segments.has_failed()) {
+      return give_up(Outcome::kNoGate, now);
+    }
     state_ = Claiming{std::move(*following), now + backplane::kOwnLease};
     notices_.claim(*claim, handoff()->offered_at() + backplane::kStaleGrant, now);
   } else if (const auto* outcome = std::get_if<Outcome>(&decision)) {

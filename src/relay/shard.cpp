@@ -171,7 +171,8 @@ Instant Shard::latest_timer() const {
 
 void Shard::set_busy(double share) {
   // Sending everything twice would fill the shard, and load is the likeliest cause of its losses.
-  constexpr double kTooBusyToRepeat = 0.5;
+  // A shard wakes for each packet, so it is this busy at half of its capacity.
+  constexpr double kTooBusyToRepeat = 0.8;
   context_.admission.set_busy(share);
   if (share > kTooBusyToRepeat) {
     context_.port.overlook_losses();
@@ -187,6 +188,7 @@ void Shard::notice_stall(Instant now) {
   context_.admission.lag().look(lateness(now), now);
   const Duration stall = now - ping_at_;
   if (stall > backplane::kPingInterval) {
+    context_.port.redate_overdue(now);
     excuse_taps(stall, now);
     context_.group.note_pause(stall, now);
     ping_at_ = now;

@@ -40,6 +40,8 @@ class Shard {
   // Both should be set every second or more often.
   void set_wall_time(WallTime wall_time) { context_.wall_time = wall_time; }
   void set_busy(double share);
+  // Call before the sink sends what it has held.
+  void notice_stall(Instant now);
   // How many the whole relay has for streams.
   void set_descriptors(size_t count) { context_.admission.set_descriptors(count); }
 
@@ -51,7 +53,6 @@ class Shard {
   void handle_warden(ByteView datagram, Instant now);
   // For how long its oldest timer has been due.
   [[nodiscard]] Duration lateness(Instant now) const;
-  void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
   void tell_news(Tap& tap, Instant now);
   void count_taps(Instant now);

@@ -1,6 +1,5 @@
 // When a relay claims a flow, and what it makes of each answer or of none.
 
-#include "known_bug.hpp"
 #include "relay/handoff_fixture.hpp"
 
 namespace refract::relay {
@@ -104,7 +103,20 @@ TEST(NarrowBackplane, NoClaimGoesToAGateThatNoFullSegmentReaches) {
   ASSERT_EQ(rig.stats().narrow_taps, rig.narrow);
   Conversation talk{rig};
   talk.offer_in_time();
-  KNOWN_BUG(6001, { EXPECT_TRUE(rig.take<Claim>().empty()); });
+  EXPECT_TRUE(rig.take<Claim>().empty());
+  EXPECT_EQ(rig.stats()[Outcome::kNoGate], 1);
+}
+
+TEST(NarrowBackplane, OneGoesToAGateWhoseWayIsOnlyALittleShort) {
+  Rig rig;
+  rig.narrow = {Conversation::kGate};
+  rig.wait(3s);
+  rig.narrow_way = 1600;
+  rig.wait(3s);
+  ASSERT_EQ(rig.stats().narrow_taps, rig.narrow);
+  Conversation talk{rig};
+  talk.offer_in_time();
+  EXPECT_EQ(rig.take<Claim>().size(), 1);
 }
 
 TEST_F(HandoffTest, RuleCAGrantThatWaitedThroughAPauseIsAskedForAgain) {

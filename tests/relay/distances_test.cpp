@@ -173,7 +173,20 @@ TEST_F(DistancesTest, AFlowOnABundlesLongerMemberIsNotPlayedBelowThatMembersTrip
       shortest = std::min(shortest, played.value().delay);
     }
   }
-  KNOWN_BUG(5105, { EXPECT_GE(shortest, 10'800us); });
+  EXPECT_GE(shortest, 10'800us);
+}
+
+TEST_F(DistancesTest, NorIsOneOfTheFirstFlowsOnMembersThatLieAMillisecondApart) {
+  int early = 0;
+  for (int route_number = 0; route_number < 100; ++route_number) {
+    distances = {};
+    for (int i = 0; i < 40; ++i) {
+      const Duration least = 10ms + 1ms * static_cast<int>(random.below(4));
+      const Duration syn = trip(least, 300us);
+      early += play(syn, trip(least, 300us)).value().delay < least - 300us ? 1 : 0;
+    }
+  }
+  EXPECT_LE(early, 4);
 }
 
 TEST_F(DistancesTest, TripsThatVaryByMoreAreAQueueWhichHidesNoLongerWay) {

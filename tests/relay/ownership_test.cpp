@@ -1,6 +1,5 @@
 // When an owner keeps its flow, and when it falls silent: rule B above all.
 
-#include "known_bug.hpp"
 #include "relay/voice_fixture.hpp"
 
 namespace refract::relay {
@@ -168,7 +167,7 @@ TEST_F(VoiceTest, AGatesCableThatLosesPingsAndPacketsAlikeIsNoQueue) {
     rig.silent = losses.unit() < 0.6 ? std::set{Conversation::kGate} : std::set<uint16_t>{};
     most = std::max(most, rig.stats().pressure);
   }
-  KNOWN_BUG(6002, { EXPECT_LT(most, 1); });
+  EXPECT_LT(most, 1);
 }
 
 // A tap doubts the owner whenever a client repeats itself, which a censor can bring about.

@@ -5,6 +5,9 @@
 #include <deque>
 
 #include "relay/station.hpp"
+#include "tcp/segment.hpp"
+#include "wire/backplane/packer.hpp"
+#include "wire/backplane/unpack.hpp"
 
 namespace refract::relay {
 namespace {
@@ -153,6 +156,68 @@ TEST_F(Ports, SendTwiceOnlyWhileLossIsLight) {
   EXPECT_FALSE(tap.is_lossy());
   EXPECT_TRUE(tap.may_be_lossy());
   EXPECT_EQ(copies_after(1, 4), 1) << "congestion";
+}
+
+TEST_F(Ports, GoOnRepeatingThroughAStallButNotIntoAQueue) {
+  Tap& tap = *port.find(1);
+  Instant now = start;
+  const auto ping = [&](Duration trip, bool is_lost = false) {
+    port.ping(tap, now += kPingInterval);
+    if (!is_lost) {
+      port.open(pong(now, now), now + trip);
+    }
+  };
+  for (int i = 0; i < 2000; ++i) {
+    ping(1ms, i % 50 == 0);
+  }
+  ping(10ms);
+  EXPECT_TRUE(tap.is_lossy());
+  for (int i = 0; i < 4; ++i) {
+    ping(10ms);
+  }
+  EXPECT_FALSE(tap.is_lossy());
+}
+
+class HeldPackets : public testing::Test, protected Packer {
+ protected:
+  // Of two packets that were built a millisecond apart, and leave together so much later.
+  std::vector<uint32_t> timestamps_after(Duration stall) {
+    Port port{{7, {9, 2}}, key_of, *this};
+    port.set_taps({listed(1)});
+    Tap& gate = *port.find(1);
+    gate.room = kMaxJoined;
+    const Instant due{1h};
+    for (const uint32_t stamp : {1000, 1001}) {
+      const Bytes payload(100, 7);
+      const Bytes packet = tcp::to_packet({{.flags = tcp::kAck, .timestamps = {{stamp, 5}}},
+                                           Endpoint::parse("192.0.2.1:443").value(),
+                                           Endpoint::parse("198.18.0.1:5000").value(),
+                                           payload});
+      const MutableBytes room = port.prepare(gate, packet.size(), due);
+      std::ranges::copy(packet, room.begin());
+      port.seal(gate, Kind::kEmit, 0, room, due);
+    }
+    port.redate_overdue(due + stall);
+    flush(due + stall);
+    return std::exchange(stamps_, {});
+  }
+
+ private:
+  void send(std::span<const Datagram> datagrams) override {
+    for (const Datagram& each : datagrams) {
+      for_each_message(each.bytes, [&](const Message& emit) {
+        EXPECT_TRUE(is_authentic({5, {1}}, key_of(1), emit.header, emit.body.data()));
+        stamps_.push_back(tcp::parse_segment(emit.body).value().timestamps.value().value);
+      });
+    }
+  }
+
+  std::vector<uint32_t> stamps_;
+};
+
+TEST_F(HeldPackets, AreDatedAnewAfterALongStall) {
+  EXPECT_EQ(timestamps_after(50ms), (std::vector<uint32_t>{1000, 1001}));
+  EXPECT_EQ(timestamps_after(2505ms), (std::vector<uint32_t>{3500, 3501}));
 }
 
 }  // namespace

@@ -96,8 +96,9 @@ class Rig : private backplane::Sink {
   std::set<uint16_t> unplugged;
   // These set their pongs' spare byte, as a tap would to say that nothing crosses its link.
   std::set<uint16_t> idle;
-  // Only short datagrams reach these.
+  // Only datagrams of up to that size reach these.
   std::set<uint16_t> narrow;
+  size_t narrow_way = 1472;
   // Only urgent messages reach any tap.
   bool is_full = false;
   std::map<uint16_t, uint32_t> generations;
@@ -133,9 +134,10 @@ class Rig : private backplane::Sink {
     return std::min(shard_.next_timer(), outgoing_.empty() ? kNever : outgoing_.begin()->first);
   }
 
-  void answer_length_trial(uint16_t tap) {
-    if (!silent.contains(tap) && !narrow.contains(tap) && !is_full) {
-      send(tap, backplane::Measure{}, backplane::Kind::kMeasured);
+  void answer_length_trial(uint16_t tap, ByteView body) {
+    if (!silent.contains(tap) && !is_full &&
+        (!narrow.contains(tap) || backplane::kHeaderSize + body.size() <= narrow_way)) {
+      send(tap, backplane::Kind::kMeasured, body.first(std::min(body.size(), backplane::kMaxBody)));
     }
   }
 
@@ -145,7 +147,7 @@ class Rig : private backplane::Sink {
       Sent sent{.body = to_bytes(ByteView(datagram).subspan(backplane::kHeaderSize))};
       std::memcpy(&sent.header, datagram.data(), backplane::kHeaderSize);
       if (sent.header.kind == backplane::Kind::kMeasure && Reader(sent.body).u64() == 0) {
-        answer_length_trial(sent.header.to.node);
+        answer_length_trial(sent.header.to.node, sent.body);
       } else if (sent.header.kind == backplane::Kind::kMeasure &&
                  sent.body.size() == sizeof(backplane::Measure)) {
         if (!silent.contains(sent.header.to.node) && !is_full) {

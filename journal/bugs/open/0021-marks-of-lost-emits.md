@@ -36,3 +36,12 @@ A shard repeats its Emits on a lossy backplane, but stops when it is over half b
 The first run printed why: 32% of the Emits went only once, four fifths of them in spans of 2 s in which the shard had been that busy. The skips come with the load's peaks, every 10 s.
 
 So the cause is that rule. Why shards now reach it more often is not traced. The same streams take a fifth more wire, which may be all of it.
+
+## Repeats that go on
+
+A tester (a model) found that a shard which waits for a core counts that as busy. Two rules stopped the repeats too soon:
+
+- Half busy is an eighth of a shard's capacity. The bound is now 80% busy, which is half of it.
+- One pong that was 5 ms late passed for a queue. It now takes four in a row. `Ports.GoOnRepeatingThroughAStallButNotIntoAQueue` shows that.
+
+In `loss-1` 630610, for 50 s on eight cores, 10.2% of the flows then skipped an IP ID. By its rule, a shard needs about 3 s of such loss before it repeats anything.

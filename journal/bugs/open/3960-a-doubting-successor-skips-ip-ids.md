@@ -15,6 +15,7 @@ The simulator, with a print at that rule, shows the same:
 | Kills, pauses and wipes, [as in bug 2300](2300-a-mark-in-the-headers-at-a-succession.md) | Some | No tap could say how far the client had come |
 
 **Why it stays.** The dropped packets' bytes are sent again, so later bytes can pass first. To give the IP IDs back would then leave a hole in the sequence and none in the IDs, which no socket does ([bug 21](0021-marks-of-lost-emits.md)).
-A successor could instead write nothing while it doubts. That was not built.
+A successor could instead write nothing while it doubts. [That patch](../../prototypes/a-doubting-successor-waits.patch) changed nothing in the first row's runs, which had one skip in 3,885 successions with it and without. It was not kept, and the test below was not run on it.
+In one of those runs (seed 5100) the packet that the gate dropped seems to have been the successor's abort. The client then drew bare resets, which the judge took for ones with no cause.
 
 **Test.** `DoubtedStart.TheSuccessorsFirstPacketSkipsNoIpId`, expected to fail.

@@ -25,6 +25,7 @@ class LossMeter {
     }
     const size_t later = std::ranges::count_if(sent_, [&](Instant at) { return at > echo; });
     const size_t end = open_ - later;
+    lost_at_ = end > closed_ + 1 ? echo : lost_at_;
     if (end > closed_ && end - closed_ - 1 <= kLongestRun) {
       share_ += (static_cast<double>(end - closed_ - 1) - share_) / kMemory;
     }
@@ -34,6 +35,8 @@ class LossMeter {
   void limit_to(double most) { share_ = std::min(share_, most); }
 
   [[nodiscard]] double share() const { return share_; }
+  // When the ping was sent whose pong last showed a loss.
+  [[nodiscard]] Instant lost_at() const { return lost_at_; }
 
  private:
   static constexpr size_t kLongestRun = 2;
@@ -44,6 +47,7 @@ class LossMeter {
   size_t open_ = 0;
   size_t closed_ = 0;
   double share_ = 0;
+  Instant lost_at_ = Instant::min();
 };
 
 }  // namespace refract::relay

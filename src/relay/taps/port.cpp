@@ -1,5 +1,6 @@
 #include "relay/taps/port.hpp"
 
+#include "tcp/segment.hpp"
 #include "wire/backplane/load.hpp"
 #include "wire/backplane/unpack.hpp"
 #include "wire/frame.hpp"
@@ -11,6 +12,7 @@ using namespace backplane;
 namespace {
 
 constexpr Duration kMeasureInterval = 2s;
+constexpr Duration kQueueing = 5ms;
 constexpr size_t kShortMeasure = kHeaderSize + sizeof(Measure);
 
 // Only an urgent message may leave ahead of the packets that wait for a busy shard's next round.
@@ -87,6 +89,7 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
 void Port::try_link(Tap& tap, bool is_gate, Instant now) {
   if (tap.packets.seems_full()) {
     tap.long_datagrams.excuse();
+    tap.full_segments.excuse();
   }
   const bool tries_length = tap.long_datagrams.begins(group_.taps().size(), now);
   if (is_gate || tries_length) {
@@ -95,10 +98,14 @@ void Port::try_link(Tap& tap, bool is_gate, Instant now) {
   if (tries_length) {
     send_padded(tap, Measure{}, kMaxDatagram, now);
   }
+  if (tap.long_datagrams.has_failed() && tap.full_segments.begins(group_.taps().size(), now)) {
+    send_padded(tap, Measure{}, kHeaderSize + kMaxPacket, now);
+  }
 }
 
 void Port::sound(Tap& tap, Instant now) {
-  if (tap.packets.sounds(tap.pings.latency(), now)) {
+  const Instant lossy_at = tap.is_congested() ? Instant::min() : tap.losses.lost_at();
+  if (tap.packets.sounds(tap.pings.latency(), now, lossy_at)) {
     send_padded(tap, Measure{now}, kShortMeasure, now);
   }
 }
@@ -206,6 +213,24 @@ void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant
   }
 }
 
+void Port::redate_overdue(Instant now) {
+  // Or jitter could give the next packet an earlier one, and its client would drop that.
+  constexpr Duration kMargin = 5ms;
+  sink_.revise_overdue(now, [&](MutableBytes emit, Duration late) {
+    Header header;
+    std::memcpy(&header, emit.data(), kHeaderSize);
+    const MutableBytes packet = emit.subspan(kHeaderSize);
+    const Tap* gate = find(header.to.node);
+    auto segment = tcp::parse_segment(packet);
+    if (gate != nullptr && segment && segment->timestamps) {
+      segment->timestamps->value += (late - kMargin) / 1ms;
+      tcp::write_headers(*segment, packet);
+      header.mac = mac_of(gate->key.mac, header, packet.data());
+      std::memcpy(emit.data(), &header, kHeaderSize);
+    }
+  });
+}
+
 std::optional<Message> Port::open(ByteView datagram, Instant now) {
   const auto whole = only_message(datagram);
   if (!whole) {
@@ -232,7 +257,10 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
     tap->packets.note_answer(message.as<Measure>().value_or(Measure{}).round, tap->pings.latency(),
                              now);
   } else if (header.kind == Kind::kMeasured) {
-    tap->long_datagrams.note_answer();
+    tap->full_segments.note_answer();
+    if (message.body.size() != kMaxPacket) {
+      tap->long_datagrams.note_answer();
+    }
     if (message.as<Measure>().value_or(Measure{}).round == tap->tried) {
       tap->room = std::max<size_t>(tap->room, header.number);
     }
@@ -285,6 +313,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   const Instant answered = tap.ponged_at = message.header.time;
   read_clock(tap, {answered - pong->echo, now - answered}, restarted, now);
   tap.losses.note_pong(pong->echo);
+  tap.late_pongs = now - pong->echo < tap.round_trip + kQueueing ? 0 : tap.late_pongs + 1;
   group_.note_pong(tap, *pong, now);
   if (pong->echo >= tap.switched) {
     tap.answered_at = tap.endpoint;

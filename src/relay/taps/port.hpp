@@ -79,6 +79,9 @@ class Port {
   }
   void seal(Tap& tap, backplane::Kind kind, uint32_t number, MutableBytes body, Instant now);
 
+  // Packets that were built before a stall get the timestamps that a kernel would give them now.
+  void redate_overdue(Instant now);
+
   // Nothing, unless the datagram is authentic, fresh and from a listed tap. A Pong, a PingRequest
   // or a Measured has already had its effect when it is returned.
   std::optional<backplane::Message> open(ByteView datagram, Instant now);

@@ -13,15 +13,16 @@ namespace refract::relay {
 // lasting difference between the two: distance, jitter and a busy shard delay both alike.
 class QueueMeter {
  public:
-  // Whether to send a Measure now. `ping` is how long the latest ping took.
-  bool sounds(Duration ping, Instant now) {
+  // Whether to send a Measure now. `ping` is how long the latest ping took. `lossy_at` is when
+  // the link last lost a ping with no sign of a queue: it then loses packets whatever we send.
+  bool sounds(Duration ping, Instant now, Instant lossy_at = Instant::min()) {
     if (now < sent_ + (is_answered_ ? kInterval : ping + kPatience)) {
       return false;
     }
     if (now > sent_ + kMemory) {
       queue_ = 0s;
     } else if (!is_answered_) {
-      add(kLongest);
+      add(lossy_at > sent_ - kPatience ? 0s : kLongest);
     }
     sent_ = now;
     is_answered_ = false;

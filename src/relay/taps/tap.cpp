@@ -18,9 +18,7 @@ Standing Tap::standing(Instant now) const {
 // Heavy loss and queues are signs of congestion, which repeats would make worse.
 bool Tap::is_lossy() const {
   constexpr double kMostLoss = 0.1;
-  constexpr Duration kQueueing = 5ms;
-  return losses.share() > kLeastLoss && losses.share() < kMostLoss &&
-         pings.latency() < round_trip + kQueueing;
+  return losses.share() > kLeastLoss && losses.share() < kMostLoss && !is_congested();
 }
 
 bool Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }

@@ -41,9 +41,13 @@ struct Tap : Membership {
   StandingQueue way_there;
   StandingQueue way_back;
   LengthTrial long_datagrams;
+  // Tried only while those fail.
+  LengthTrial full_segments;
   TapClock clock;
   // When its last pong was sent, on its own clock.
   Instant ponged_at;
+  // How many in a row have waited on their way.
+  unsigned late_pongs = 0;
   // Its last reading.
   Duration round_trip{};
   Duration clock_ahead{};
@@ -64,6 +68,8 @@ struct Tap : Membership {
   [[nodiscard]] bool is_lossy() const;
   // Or was, when the tap last heard.
   [[nodiscard]] bool may_be_lossy() const;
+  // Its last few pongs have all waited. One that has met a stall is no sign of a queue.
+  [[nodiscard]] bool is_congested() const { return late_pongs >= 4; }
   // When urgent messages last stood in a queue.
   [[nodiscard]] Instant queued_at() const {
     return std::max({tags.stood_at(), way_there.stood_at(), way_back.stood_at()});

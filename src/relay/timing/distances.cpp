@@ -14,6 +14,8 @@ constexpr Duration kSlack = 3ms;
 constexpr Duration kStrayMargin = 200us;
 // How far a lone sample may lie above the least round trip of a quiet path.
 constexpr Duration kLoneSampleMargin = 600us;
+// A flow whose trips lie farther from its path's is played by those alone.
+constexpr Duration kMostExcess = 1ms;
 // Trips that vary by more have met a queue, which moves slowly and keeps a burst together. It hides
 // the jitter, so that is assumed.
 constexpr Duration kWidestJitter = 1ms;
@@ -25,6 +27,11 @@ constexpr double kMedianStep = 0.403;
 constexpr double kMedianStepOneWay = 0.293;
 
 Duration middle(std::span<const Duration> sorted) { return sorted[sorted.size() / 2]; }
+
+// Without the lowest and the highest `part`th.
+Duration span_of(std::span<const Duration> sorted, size_t part) {
+  return sorted[sorted.size() - 1 - sorted.size() / part] - sorted[sorted.size() / part];
+}
 
 std::span<const Duration> around(std::span<const Duration> sorted, Duration centre,
                                  Duration reach) {
@@ -91,7 +98,6 @@ bool FirstTrips::allow(Duration round_trip) const {
 std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
   // Later packets may be so much quicker than a handshake's.
   constexpr Duration kWarmth = 150us;
-  constexpr Duration kMostExcess = 1ms;
   // No way to a decoy is longer. Such trips have waited for a timer.
   constexpr Duration kLongestOwn = 400ms;
   const Duration least = distance.round_trip();
@@ -165,11 +171,21 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Du
   if (known == routes_.end() || known->second.median.size() == 0) {
     return std::nullopt;
   }
-  // Such samples do not tell paths apart, so fit() has to go by the flow's own trips.
+  // Where paths lie too close to be told apart, only the flow's own trip is surely not too short.
+  // fit() sees to one that is far longer.
+  const auto by_own_trip = [&](tcp::Distance distance) {
+    if (trip <= distance.round_trip() + 2 * distance.jitter + kMostExcess) {
+      distance.delay = std::max(distance.delay, trip - FirstTrips::kColdStart + offset - to_gate);
+    }
+    return distance;
+  };
+  // Such samples do not tell paths apart, so fit() has to go by the flow's own trips. A few of them
+  // may be those of a bundle, and not of a queue.
   if (jitter(route.decoy) > kWidestJitter) {
-    return tcp::Distance{.delay = std::max(known->second.median.least() - to_gate, 0ns),
-                         .jitter = kJitterInAQueue,
-                         .to_gate = to_gate};
+    const tcp::Distance least{.delay = std::max(known->second.median.least() - to_gate, 0ns),
+                              .jitter = kJitterInAQueue,
+                              .to_gate = to_gate};
+    return known->second.median.size() < kEnoughErrors ? by_own_trip(least) : least;
   }
   const auto own = path_of(route.decoy, known->second.median, trip);
   // Stalls can spoil the median of other routes, and the jitter, but they shorten no round trip. So
@@ -183,8 +199,25 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Du
   const double whole = spread / 1.0ns;
   const double ours = step / 1.0ns / kMedianStepOneWay;
   const Duration left(std::llround(std::sqrt(std::max(whole * whole - ours * ours, 0.0))));
-  return tcp::Distance{
+  const tcp::Distance distance{
       .delay = typical - spread, .jitter = spread, .to_gate = to_gate, .supplied = spread - left};
+  return spans_several_paths(route.decoy, own) ? by_own_trip(distance) : distance;
+}
+
+// Whether flows differ from each other by more than one flow's two trips do. On one path, the
+// middle 80% of the trips span 1.1 jitters, and the middle half of those differences 0.8.
+bool Distances::spans_several_paths(const IpAddress& decoy,
+                                    std::span<const Duration> samples) const {
+  constexpr Duration kTooSmallToShow = 100us;
+  const auto within = within_flows_.find(decoy);
+  if (within == within_flows_.end()) {
+    return false;
+  }
+  // The first few flows may all have been unlucky.
+  const auto differences = within->second.sorted();
+  const Duration explained =
+      differences.size() < kFewestOfAPath ? 0ns : 2 * span_of(differences, 4);
+  return span_of(samples, 10) > explained + kTooSmallToShow;
 }
 
 // The samples of the path that `trip` is of, or all of them if too few lie near it.
@@ -221,8 +254,7 @@ Duration Distances::jitter(const IpAddress& decoy) const {
     return between;
   }
   const auto sorted = within->second.sorted();
-  const size_t quarter = sorted.size() / 4;
-  const Duration step = (sorted[sorted.size() - 1 - quarter] - sorted[quarter]) / 2;
+  const Duration step = span_of(sorted, 4) / 2;
   // About three standard errors.
   const double doubt = 3.5 / std::sqrt(sorted.size());
   return std::min(between, duration_cast<Duration>(step * (1 + doubt) / kMedianStep));

@@ -110,6 +110,8 @@ class Distances {
   RoundTrips& round_trips_of(const Route& route);
   [[nodiscard]] std::span<const Duration> path_of(const IpAddress& decoy, const Median& all,
                                                   Duration trip) const;
+  [[nodiscard]] bool spans_several_paths(const IpAddress& decoy,
+                                         std::span<const Duration> samples) const;
   [[nodiscard]] Duration reach(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter_between_flows(const IpAddress& decoy) const;

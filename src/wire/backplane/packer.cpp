@@ -67,6 +67,25 @@ MutableBytes Packer::datagram(const Endpoint& to, size_t size) {
   return newest_ = holder_->datagram.bytes;
 }
 
+// All move by the same span, which keeps their order.
+void Packer::revise_overdue(Instant now, Redate redate) {
+  settle();
+  Instant last = kAtOnce;
+  for (const Held& held : held_) {
+    last = held.is_emit ? std::max(last, held.due) : last;
+  }
+  if (last == kAtOnce || last + kLongestQueue > now) {
+    return;
+  }
+  for (const Held& held : held_) {
+    for (MutableBytes rest = held.datagram.bytes; held.is_emit && !rest.empty();) {
+      const size_t size = kHeaderSize + raw::load<uint16_t>(&rest[offsetof(Header, size)]);
+      redate(rest.first(size), now - last);
+      rest = rest.subspan(size);
+    }
+  }
+}
+
 // It takes the message for an Emit, as nearly all are that have a time.
 Packer::Held* Packer::find_company(const Endpoint& to, size_t size) {
   // Any that is missed here is found by pack(), at the price of a copy.

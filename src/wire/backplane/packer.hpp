@@ -32,6 +32,7 @@ class Packer : public Sink {
   MutableBytes datagram(const Endpoint& to, size_t size) final;
   void hold_until(Instant due) final;
   void join_up_to(size_t room) final { room_ = static_cast<uint16_t>(room); }
+  void revise_overdue(Instant now, Redate redate) final;
 
   // For one who flushes only at multiples of `round`, or zero. A message's company is then known
   // when it is written, so it is written into its datagram and never moved.
