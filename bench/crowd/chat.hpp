@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "crowd/browser.hpp"
 #include "sim/world/timeline.hpp"
 

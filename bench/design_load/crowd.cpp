@@ -1,5 +1,7 @@
 #include "design_load/crowd.hpp"
 
+#include "web/dice.hpp"
+
 namespace refract::design_load {
 namespace {
 
@@ -12,10 +14,11 @@ tcp::Segment segment_in(ByteView packet) {
 }  // namespace
 
 Crowd::Crowd(const sim::Station& station, const crowd::Memory& memory, Network& network,
-             uint64_t seed)
+             uint64_t seed, Duration patience)
     : memory_(memory),
       network_(network),
       seed_(seed),
+      patience_(patience),
       number_(network.nodes.size() + network.crowds.size()),
       decoys_(station, timeline_, ~(seed << 32 | number_), [this](const tcp::Segment& segment) {
         send(Wire::kDecoysSide,
@@ -45,7 +48,20 @@ void Crowd::load(const Order& order) {
         std::move(page), std::bind_front(&tape::User::dial, &users_.at(order.user)),
         crowd::Load::Names::kLookedUpByProxy, std::bind_front(&Crowd::end, this, order.page));
     loading.load->passed_mark = [this, &loading] { loading.result.marks.push_back(now()); };
-    timeline_.after(kPatience, [this, page = order.page] { end(page, "timed out"); });
+    timeline_.after(patience_, [this, page = order.page] { end(page, "timed out"); });
+  });
+}
+
+void Crowd::chat(unsigned user, Instant start) {
+  timeline_.at(start, [this, user] {
+    chats_.emplace_back(timeline_, std::bind_front(&tape::User::dial, &users_.at(user)), 5s,
+                        patience_,
+                        [this, user](const char* kind, Instant said, std::string_view error) {
+                          Result& result = results_.emplace_back();
+                          result.order = {user, user, said, kind};
+                          result.end = now();
+                          result.error = error;
+                        });
   });
 }
 
@@ -62,6 +78,11 @@ void Crowd::end(uint64_t page, std::string_view error) {
     result.end = now();
     result.bytes = found->second.load->bytes();
     result.error = error;
+    if (Order next = result.order; next.has_sequel) {
+      ++next.page;
+      next.start = now() + web::Dice(seed_ ^ next.page).seconds(1, 7);
+      load(next);
+    }
   }
 }
 

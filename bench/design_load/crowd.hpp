@@ -1,5 +1,8 @@
 #pragma once
 
+#include <list>
+
+#include "crowd/chat.hpp"
 #include "design_load/decoys.hpp"
 #include "design_load/network.hpp"
 #include "design_load/waits.hpp"
@@ -9,12 +12,14 @@ namespace refract::design_load {
 // A share of the users, with their links, their browsers and the decoys' ends of their flows.
 class Crowd : public Part {
  public:
-  static constexpr Duration kPatience = 60s;
-
   struct Order {
     unsigned user = 0;
     uint64_t page = 0;
     Instant start;
+    // Or a chat's, as in crowd::Chat.
+    const char* kind = "page";
+    // Its user reads it, and goes on to the next.
+    bool has_sequel = false;
   };
   struct Result {
     Order order;
@@ -27,10 +32,16 @@ class Crowd : public Part {
     crowd::Waits waits;
   };
 
-  Crowd(const sim::Station& station, const crowd::Memory& memory, Network& network, uint64_t seed);
+  Crowd(const sim::Station& station, const crowd::Memory& memory, Network& network, uint64_t seed,
+        Duration patience);
 
   void join(unsigned user, Instant time);
   void load(const Order& order);
+  // For ever from then on.
+  void read(unsigned user, Instant start) {
+    load({.user = user, .page = uint64_t{user} << 32, .start = start, .has_sequel = true});
+  }
+  void chat(unsigned user, Instant start);
   // Between rounds. Adds this much to what each page now waits for.
   void note_waits(Duration step);
 
@@ -55,10 +66,12 @@ class Crowd : public Part {
   const crowd::Memory& memory_;
   const Network& network_;
   uint64_t seed_;
+  Duration patience_;
   size_t number_;
   Decoys decoys_;
   std::map<unsigned, tape::User> users_;
   std::map<uint64_t, Loading> loading_;
+  std::list<crowd::Chat> chats_;
   std::vector<Result> results_;
   uint64_t wire_bytes_ = 0;
 };

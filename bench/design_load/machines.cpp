@@ -181,8 +181,10 @@ void RelayMachine::take_turn() {
   driver_->turn(now(), std::exchange(inputs_, {}));
   flush();
   work_.owed += sim::Work::kPerFlow * (flows_decided(driver_->stats()) - before);
-  worked_ += work_.owed;
-  works_until_ = now() + std::max(work_.settle(1, now()), kShortestTurn);
+  work_.owed += speed_.wake_us * 1us;
+  const Duration takes = work_.settle(speed_.slowness, now());
+  worked_ += takes;
+  works_until_ = now() + std::max(takes, kShortestTurn);
   driver_->set_busy(work_.busy());
   alarm_.set(std::max(works_until_, driver_->next_timer()));
 }

@@ -81,7 +81,16 @@ class TapMachine : public Machine, private tap::SoftTap::Sink {
 // One shard, which stands still for as long as its work would have taken, and the origin behind it.
 class RelayMachine : public Machine, private tape::Driver::Outside {
  public:
+  struct Speed {
+    // All its work takes so many times as long.
+    double slowness = 1;
+    // What each wake-up costs beside its messages. A line of light flows is mostly that.
+    unsigned wake_us = 0;
+  };
+
   using Machine::Machine;
+
+  void set_speed(Speed speed) { speed_ = speed; }
 
   // With the counts of its earlier lives.
   [[nodiscard]] relay::Stats stats() const;
@@ -108,6 +117,7 @@ class RelayMachine : public Machine, private tape::Driver::Outside {
 
   tape::Origin origin_{timeline_, [this](const tape::Input& input) { tell(input, {}); }};
   Bytes inputs_;
+  Speed speed_;
   sim::Work work_;
   Instant works_until_;
   Duration worked_{};

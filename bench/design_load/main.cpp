@@ -51,6 +51,10 @@ int main(int argc, char** argv) {
   app.add_option("--surge", plan.surge, "From, until");
   app.add_option("--newcomers", plan.newcomers, "A second, in the surge")
       ->check(CLI::NonNegativeNumber);
+  app.add_flag("--readers", plan.readers, "Users load page after page, or chat, at no fixed rate");
+  app.add_option("--patience", plan.patience, "Seconds after which a user gives a page up");
+  app.add_option("--slowness", plan.speed.slowness, "Of the relays")->check(CLI::Range(1.0, 100.0));
+  app.add_option("--wake-us", plan.speed.wake_us, "What a relay's wake-up costs it");
   app.add_option("--backplane-ms", plan.backplane_ms, "Its round trip")
       ->check(CLI::Range(plan.backplane_ms, 1000.0));
   app.add_option("--decoy-ms", plan.decoy_ms, "From the taps, one way, for each decoy in turn")

@@ -56,11 +56,12 @@ World::World(const Plan& plan)
   while (relays_.size() < plan.relays) {
     relays_.emplace_back(station_, network_, plan.seed, stalls_of(plan.relay_stalls))
         .set_power(true);
+    relays_.back().set_speed(plan.speed);
   }
   while (crowds_.size() < kCrowds) {
-    crowds_.emplace_back(station_, memory_, network_, plan.seed);
+    crowds_.emplace_back(station_, memory_, network_, plan.seed, plan.patience * 1s);
   }
-  order_pages();
+  plan.readers ? gather_readers() : order_pages();
   run_until(kFirstPage);
 }
 
@@ -82,6 +83,21 @@ void World::order_pages() {
     }
     order(user++, start, true);
   }
+}
+
+void World::gather_readers() {
+  constexpr unsigned kUsersPerChat = 8;
+  web::Dice dice(plan_.seed);
+  for (unsigned user = 0; user < plan_.users; ++user) {
+    Crowd& crowd = crowds_[user % kCrowds];
+    const Instant joins = kFirstPage + dice.seconds(0, 15);
+    crowd.join(user, joins);
+    user % kUsersPerChat == 0 ? crowd.chat(user, joins + 100ms) : crowd.read(user, joins + 100ms);
+  }
+}
+
+bool World::has_loads_left() const {
+  return plan_.readers ? now_ < kFirstPage + plan_.seconds * 1s : ended_ < ordered_;
 }
 
 void World::order(unsigned user, Instant start, bool is_new) {
@@ -136,7 +152,7 @@ nlohmann::json World::take_loads() {
   nlohmann::json loads = nlohmann::json::array();
   for (Crowd& crowd : crowds_) {
     for (const auto& [order, end, bytes, error, marks, least, waits] : crowd.take_results()) {
-      loads.push_back({{"kind", order.user < plan_.users ? "page" : "newcomer"},
+      loads.push_back({{"kind", order.user < plan_.users ? order.kind : "newcomer"},
                        {"page", order.page},
                        {"start", (order.start - kFirstPage) / 1.0s},
                        {"seconds", (end - order.start) / 1.0s},
@@ -180,6 +196,8 @@ nlohmann::json World::totals() const {
                {"tunnels", sum.tunnels},
                {"rationing", sum.rationing},
                {"in_line", sum.in_line},
+               {"large_seats", sum.large_seats},
+               {"pressure", sum.pressure},
                {"deposed", sum.endings.back()},
                {"wire_bytes", wire_bytes},
                {"opened", opened},

@@ -23,6 +23,12 @@ struct Plan {
   // Between these, so many new users a second come to the last route group, for one page each.
   std::pair<unsigned, unsigned> surge;
   double newcomers = 0;
+  // In place of pages at a rate, the users come within 15 s and load page after page, as in
+  // bench/surge.py. One in eight only chats.
+  bool readers = false;
+  // After so long a user gives a page up.
+  unsigned patience = 60;
+  RelayMachine::Speed speed;
   // The backplane's round trip, and the decoys' distances from the taps, one way.
   double backplane_ms = 2 * kBackplaneDelay / 1.0ms;
   std::vector<double> decoy_ms{kDecoyDelay / 1.0ms};
@@ -40,12 +46,13 @@ class World {
  public:
   explicit World(const Plan& plan);
 
-  [[nodiscard]] bool has_loads_left() const { return ended_ < ordered_; }
+  [[nodiscard]] bool has_loads_left() const;
   // Returns the loads that ended in it, and the totals after it.
   nlohmann::json run_a_second();
 
  private:
   void order_pages();
+  void gather_readers();
   void order(unsigned user, Instant start, bool is_new);
   void set_power_of_victims(bool on);
   void run_until(Instant end);
