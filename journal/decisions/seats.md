@@ -92,7 +92,7 @@ So once a burst had started the rationing, capacity fell below the load and the 
 | A line after 0.6 s, on another machine | 42; 55 | 20.9, 21.7; 14.9 | 11%; 26% |
 | **Turns for everyone, and a line after 3 s more of lag** | 42; 55 | 28.2, 27.9; 18.8 | 13 to 17%; 29% |
 
-That mends the load near capacity. Far beyond it, while new pages keep arriving, their small seats still take most of the shard: [bug 700](../bugs/open/0700-small-seats-crowd-out-turns.md).
+That mends the load near capacity. Far beyond it, while new pages keep arriving, their small seats still take most of the shard: [bug 700](../bugs/fixed/0700-small-seats-crowd-out-turns.md).
 
 ## Fresh seeds, and the way back from an overload
 

@@ -20,7 +20,7 @@ All other runs here were on four cores of a busy Xeon. `--speed 0.14` leaves the
 
 A trace of each flow's purpose showed three things. A cost of 1.3 ms a flow and 5 ms a megabyte explains the shard's time in these runs to about a tenth.
 
-1. A page is mostly small objects on several hosts, and each passed for a chat ([bug 700](../bugs/open/0700-small-seats-crowd-out-turns.md)). A waiting user started as many flows as one who chats.
+1. A page is mostly small objects on several hosts, and each passed for a chat ([bug 700](../bugs/fixed/0700-small-seats-crowd-out-turns.md)). A waiting user started as many flows as one who chats.
 2. A small seat chose visits by their bytes. A hello of 517 bytes took four or five of the lightest, and a document of 14 KB took eight.
 3. Each user in line listens, at one flow in 17 s.
 
@@ -67,7 +67,7 @@ That is the likeliest cause of what is left there; it was not measured apart. [B
 The last was removed. It only shortens the way back from the first burst, and it moves the swings of [bug 762](../bugs/open/0762-seats-swing.md) without ending them.
 Where bytes are what is short, the dearer flow loses a little: 8.5 pages a second against 9.1 at three times on `backplane`, and 9.7 against 10.5 without priority.
 
-**The simulator's crisis collapses at small sizes, before and after.** `--only crisis --online N --seed 38275` slows four shards in proportion. The full size was not run again. [Bug 3830](../bugs/open/3830-chats-on-heavy-decoys-fill-the-backplane.md) has the cause.
+**The simulator's crisis collapses at small sizes, before and after.** `--only crisis --online N --seed 38275` slows four shards in proportion. The full size was not run again. [Bug 3830](../bugs/fixed/3830-chats-on-heavy-decoys-fill-the-backplane.md) has the cause.
 
 | Online | Lines within 5 s: before; after | Pages a second | Streams that failed unconfirmed, which the judge counts |
 |---|---|---|---|

@@ -274,7 +274,8 @@ void Client::plan_visits(Instant now) {
     streams_.ask_for_places(*each, each == session, now);
     if (each->seat.is_small()) {
       const bool has_new_streams = each == session && streams_.any_unanswered();
-      each->seat.review(*each->tunnel, has_new_streams || each->calls.needs_room(now), now);
+      each->seat.review(*each->tunnel, has_new_streams || each->calls.needs_room(now),
+                        streams_.are_all_pages(*each), now);
     }
   }
   if (session) {
@@ -394,7 +395,7 @@ std::optional<tunnel::Ending> Client::advance(StreamId id, tunnel::StreamEnd& en
 }
 
 void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
-  streams_.close(id, ending);
+  streams_.close(id, ending, now);
   planner_.replan_by(now + 2ms);
 }
 

@@ -50,7 +50,8 @@ void Lane::detach_unread() {
   detach();
 }
 
-void Lane::greet(const Greeting& greeting) {
+void Lane::greet(const Greeting& greeting, bool has_small_seat) {
+  greets_small_seat_ = has_small_seat;
   greeting_ = greeting;
   greeting_bytes_ = greeting.encode();
 }
@@ -74,7 +75,11 @@ void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
   if (role_ == Role::kRelay && !greeting_bytes_.empty()) {
     const auto said = greeting_bytes_.begin() +
                       static_cast<ptrdiff_t>(std::min(content.size(), greeting_bytes_.size()));
-    std::fill(std::copy(greeting_bytes_.begin(), said, content.begin()), content.end(), 0);
+    const auto rest = std::copy(greeting_bytes_.begin(), said, content.begin());
+    std::fill(rest, content.end(), 0);
+    if (rest != content.end()) {
+      *rest = greets_small_seat_ ? 1 : 0;
+    }
     greeting_bytes_.erase(greeting_bytes_.begin(), said);
     protect(Content::kGreeting, offset, record);
     return;
@@ -230,8 +235,9 @@ Lane::Opened::Kind Lane::hear_greeting(ByteView part) {
   // If the flow was meant to join a tunnel, the relay does not know that tunnel.
   detach_unread();
   tunnel_cipher_.reset();
-  append(greeting_bytes_,
-         part.first(std::min(part.size(), Greeting::kSize - greeting_bytes_.size())));
+  const size_t lacking = Greeting::kSize - greeting_bytes_.size();
+  append(greeting_bytes_, part.first(std::min(part.size(), lacking)));
+  greets_small_seat_ = part.size() > lacking && (part[lacking] & 1) != 0;
   greeting_ = Greeting::parse(greeting_bytes_);
   return greeting_ ? Opened::Kind::kGreeting : Opened::Kind::kFrames;
 }

@@ -49,7 +49,9 @@ class Lane {
   void detach_unread();
   // At the relay, on a tunnel's first flow, and on a flow that names an unknown tunnel (after which
   // it is the first flow of a new one): the next records carry this.
-  void greet(const Greeting& greeting);
+  // If the last of them has room, it also says whether the tunnel's seat is small. The tunnel's own
+  // word may come seconds later, when its client has started a page's flows.
+  void greet(const Greeting& greeting, bool has_small_seat = false);
 
   // Fills all of `record`. Call it at the last moment, in the order of the offsets.
   void seal(uint64_t offset, MutableBytes record, Instant now);
@@ -78,6 +80,7 @@ class Lane {
 
   [[nodiscard]] FlowId id() const { return id_; }
   [[nodiscard]] const std::optional<Greeting>& greeting() const { return greeting_; }
+  [[nodiscard]] bool greets_small_seat() const { return greets_small_seat_; }
 
  private:
   enum class Content : uint8_t { kFrames, kGreeting, kAlert };
@@ -100,6 +103,7 @@ class Lane {
   std::optional<Greeting> greeting_;
   // At the relay, what is still to be said of the greeting; at the client, what has been heard.
   Bytes greeting_bytes_;
+  bool greets_small_seat_ = false;
   uint64_t opened_until_ = 0;
   // The ends of the last record with frames, and of one that the peer's TCP has yet to take.
   uint64_t packed_until_ = 0;

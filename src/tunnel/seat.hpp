@@ -25,20 +25,25 @@ struct Seat {
   static constexpr Duration kFlowGap = 400ms;
   // A stream with so much waiting needs a large seat.
   static constexpr uint64_t kBulk = 16'000;
+  // A relay takes a client that is silent for a minute to have gone.
+  static constexpr Duration kLongestAway = 45s;
 
   static Seat parse(ByteView body) {
     Reader in(body);
     const auto size = std::min(static_cast<Size>(in.u8()), Size::kInLine);
-    return {size, std::chrono::seconds(in.u16())};
+    const std::chrono::seconds wait(in.u16());
+    return {size, wait, std::min<Duration>(1s * (in.remaining() > 0 ? in.u8() : 0), kLongestAway)};
   }
   [[nodiscard]] Bytes store() const {
     const auto seconds = static_cast<uint16_t>(std::min<int64_t>(wait / 1s, UINT16_MAX));
-    return Writer().u8(static_cast<uint8_t>(size)).u16(seconds).take();
+    return Writer().u8(static_cast<uint8_t>(size)).u16(seconds).u8(away / 1s).take();
   }
 
   Size size = Size::kLarge;
   // For one in line: about how long until its turn.
   Duration wait{};
+  // For so long it need not listen for that. Its place is kept, and it then asks again.
+  Duration away{};
 };
 
 }  // namespace refract::tunnel

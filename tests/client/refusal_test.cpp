@@ -16,17 +16,24 @@ class Portless : public ClientTest {
         return echo(tunnel, event);
       }
       asked_.insert(tunnel);
-      asked_.size() <= portless_ ? tunnel->close(event.stream, Ending::kNoPort)
+      asked_.size() <= portless_ ? tunnel->close(event.stream, lack_)
                                  : tunnel->confirm(event.stream);
     };
   }
 
   const StreamId chat_ = open();
   size_t portless_ = 1;
+  Ending lack_ = Ending::kNoPort;
   std::set<std::shared_ptr<tunnel::Tunnel>> asked_;
 };
 
 TEST_F(Portless, AStreamGoesToAnotherRelayAndOldOnesStay) {
+  ASSERT_TRUE(programs_[open()].ready);
+  EXPECT_TRUE(echoes(chat_, "after"));
+}
+
+TEST_F(Portless, SoDoesOneThatItsRelayHasNoDescriptorFor) {
+  lack_ = Ending::kOverLimit;
   ASSERT_TRUE(programs_[open()].ready);
   EXPECT_TRUE(echoes(chat_, "after"));
 }

@@ -159,7 +159,7 @@ TEST_F(SeatTest, APageStartsFewFlowsBeforeItsTurn) {
     listening += flows_beside_a_page_of(0);
     with_page += flows_beside_a_page_of(6);
   }
-  KNOWN_BUG(700, { EXPECT_LE(with_page, listening + 1); });
+  EXPECT_LE(with_page, listening + 1);
 }
 
 TEST_F(SeatTest, StreamsThatWaitLearnOfTheirRelaysDeathAsSoonAsAny) {
@@ -170,6 +170,62 @@ TEST_F(SeatTest, StreamsThatWaitLearnOfTheirRelaysDeathAsSoonAsAny) {
   world_.run(5s);
   EXPECT_EQ(programs_[chat_].ending, Ending::kTunnelLost);
   EXPECT_EQ(programs_[page].ending, Ending::kTunnelLost);
+}
+
+TEST_F(SeatTest, WithNothingButAPageItStaysAwayUntilItIsDueBack) {
+  client_.close(chat_, Ending::kFinished, world_.now());
+  const StreamId first = open_page();
+  ASSERT_TRUE(world_.run(1min, [&] { return programs_[first].heard.size() == kPage; }));
+  client_.close(first, Ending::kFinished, world_.now());
+  world_.run(1s);
+  tell({Size::kInLine, 3min, 45s});
+  const StreamId page = open_page();
+  ASSERT_TRUE(world_.run(30s, [&] { return programs_[page].ready; }));
+  const size_t before = world_.dial_times.size();
+  world_.run(18s);
+  EXPECT_EQ(world_.dial_times.size(), before);
+  world_.run(10s);
+  EXPECT_GT(world_.dial_times.size(), before);
+  tell({Size::kTurn});
+  EXPECT_TRUE(world_.run(1min, [&] { return programs_[page].heard.size() == kPage; }));
+}
+
+TEST_F(SeatTest, AUserWithAChatListensThoughItMayStayAway) {
+  tell({Size::kInLine, 3min, 45s});
+  world_.run(20s);
+  world_.kill_relay();
+  world_.run(5s);
+  EXPECT_EQ(programs_[chat_].ending, Ending::kTunnelLost);
+}
+
+TEST_F(SeatTest, RefusalsOfACrowdedRelayDrawNoHeavyVisitAndNoSecondTunnel) {
+  tell({Size::kInLine, 3min});
+  world_.run(30s);
+  const uint64_t before = client_.spent();
+  for (int round = 0; round < 5; ++round) {
+    world_.drop_flows_from_tunnels();
+    for (Site& each : world_.sites) {
+      each.refused = 1;
+    }
+    client_.write(chat_, as_bytes("hello"), world_.now());
+    world_.run(5s);
+    for (Site& each : world_.sites) {
+      each.refused = 0;
+    }
+    world_.run(15s);
+  }
+  EXPECT_EQ(world_.greetings.size(), 1);
+  EXPECT_LT(client_.spent() - before, 100 * 20'000);
+  EXPECT_TRUE(line_is_echoed(chat_));
+}
+
+TEST_F(SeatTest, ALineBuysOneVisitAtMost) {
+  tell({Size::kInLine, 3min});
+  const size_t before = world_.dial_times.size();
+  for (int line = 0; line < 40; ++line) {
+    EXPECT_TRUE(line_is_echoed(chat_)) << line;
+  }
+  EXPECT_LE(world_.dial_times.size() - before, 40);
 }
 
 // Its destination counts what it has read in `arrived`.
@@ -245,14 +301,14 @@ TEST_F(HeavyStart, AChatMovesToTheLightDecoy) {
     chat(user, Route::kTapped);
   }
   EXPECT_GE(in_time_, kUsers * kLines * 9 / 10);
-  KNOWN_BUG(3830, { EXPECT_LT(spent_, kUsers * kLines * kCheapLine); });
+  EXPECT_LT(spent_, kUsers * kLines * kCheapLine);
 }
 
 TEST_F(HeavyStart, AChatIsCheapAndPromptThoughNoLightDecoyWorks) {
   for (int user = 0; user < kUsers; ++user) {
     chat(user, Route::kUntapped);
   }
-  KNOWN_BUG_IN_EACH(3830, {
+  KNOWN_BUG_IN_EACH(6320, {
     EXPECT_GE(in_time_, kUsers * kLines * 9 / 10);
     EXPECT_LT(spent_, kUsers * kLines * kCheapLine);
   });

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 
+#include "cover/samples.hpp"
 #include "crypto/random.hpp"
 #include "known_bug.hpp"
 #include "relay/taps/queue_meter.hpp"
@@ -148,6 +149,62 @@ TEST_F(SeatsTest, AShardThatItsHostStopsStillRationsUnderPressure) {
   run(30s, [] { return 1.7; });
   EXPECT_LE(seats.large(), 2);
   EXPECT_GE(seats.in_line(), 10);
+}
+
+TEST_F(SeatsTest, AUserWhoStaysAwayKeepsItsPlaceAndHoldsNoSeat) {
+  add_users(500);
+  run(90s, 50);
+  User& user = users.emplace_back(seats);
+  user.used = {};
+  seats.ask(user, now);
+  const tunnel::Seat told = seats.seat_of(user);
+  ASSERT_GE(told.away, 15s);
+  EXPECT_LT(told.away, told.wait);
+  // The line before it leaves, so its turn comes early.
+  for (int i = 0; i < 400; ++i) {
+    users[i].used.has_streams = false;
+    users[i].give_up_seat();
+  }
+  run(told.away, 50);
+  EXPECT_EQ(user.seat_size(), Size::kInLine);
+  EXPECT_EQ(user.turns, 0);
+  user.used.last_contact = now;
+  run(1s, 50);
+  EXPECT_EQ(user.turns, 1);
+}
+
+TEST_F(SeatsTest, OneWhoDoesNotComeBackLosesIt) {
+  add_users(500);
+  run(90s, 50);
+  User& user = users.emplace_back(seats);
+  user.used = {};
+  seats.ask(user, now);
+  run(90s, 50);
+  EXPECT_EQ(user.seat_size(), Size::kSmall);
+  EXPECT_EQ(user.turns, 0);
+}
+
+TEST_F(SeatsTest, TurnsGiveWayWithinSecondsOnceNewUsersAreRefused) {
+  add_users(100);
+  for (User& user : users) {
+    user.used.has_backlog = true;
+  }
+  run(2500ms, [] { return 4.0; });
+  EXPECT_LT(seats.large(), 20);
+}
+
+TEST_F(SeatsTest, AFullShardLetsNewUsersInOnlyByLightVisits) {
+  const auto fits = [&](size_t download) {
+    return seats.fits_opener(cover::sample_profile({.download = download, .calls = 1}), {1}, now);
+  };
+  EXPECT_TRUE(fits(1'000'000));
+  add_users(100);
+  run(1s, [] { return 1.5; });
+  EXPECT_TRUE(fits(2000));
+  EXPECT_FALSE(fits(1'000'000));
+  run(3100ms, [] { return 0.6; });
+  ASSERT_TRUE(seats.rations());
+  EXPECT_TRUE(fits(1'000'000));
 }
 
 TEST_F(SeatsTest, TheWaitThatIsToldIsAboutRight) {

@@ -4,6 +4,7 @@
 
 #include "tunnel/filler.hpp"
 #include "tunnel/pair.hpp"
+#include "tunnel/seat.hpp"
 
 namespace refract::tunnel {
 namespace {
@@ -39,6 +40,24 @@ TEST_F(LaneTest, AGreetingSpansRecordsAndGivesBothEndsOneSecret) {
   ASSERT_EQ(flow_.client.greeting(), made.greeting);
   EXPECT_EQ(accept_welcome(made.greeting, tag_, tag_private_, crypto::public_key(relay_private_)),
             made.secret);
+}
+
+TEST_F(LaneTest, AGreetingsLastRecordTellsOfASmallSeatIfItHasRoom) {
+  constexpr size_t kFull = tls::kHeaderSize + tls::kRecordOverhead + Greeting::kSize;
+  for (const bool is_small : {false, true}) {
+    for (const size_t size : {kFull, kFull + 1}) {
+      TestFlow flow(tag_);
+      flow.relay.greet(greet().greeting, is_small);
+      EXPECT_EQ(flow.down.carry(size)->kind, Kind::kGreeting);
+      EXPECT_EQ(flow.client.greets_small_seat(), is_small && size > kFull);
+    }
+  }
+}
+
+TEST(Seat, OneThatNamesNoTimeAwayGivesNoneAndALongOneIsCut) {
+  EXPECT_EQ(Seat::parse(Bytes{3, 0, 90}).away, 0s);
+  EXPECT_EQ(Seat::parse(Bytes{3, 0, 90, 255}).away, Seat::kLongestAway);
+  EXPECT_EQ(Seat::parse(Seat{Seat::Size::kInLine, 90s, 20s}.store()).away, 20s);
 }
 
 TEST_F(LaneTest, OnlyTheRelaysStaticKeyGivesTheSecret) {

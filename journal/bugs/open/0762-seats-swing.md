@@ -21,3 +21,13 @@ In the [simulator's stations](../../../docs/results.md#overload-in-the-simulator
 The first passes the test, but only because its minute ends between two swings. The second is steadier, but seats then come back late after a long overload, and a noisy host rations for good. Neither was kept.
 
 [A faster return](../../decisions/waiting-pages.md#the-targets-on-fresh-seeds) of seats after an overload did not end the swings either.
+
+**Tried again,** in the same model, as the fewest, the mean and the most turns in the second and third minute. The aim is 81% of the room.
+
+| Room for | 30 | 100 | 400 | Seats 15 s after a long overload, of 85 | A noisy host rations for |
+|---|---|---|---|---|---|
+| As it is | 1, 17, 35 | 1, 40, 124 | 38, 218, 421 | 74 | 64 s |
+| The gain stays low however long ago the overload was, and beyond the target seats only creep | 2, 17, 34 | 13, 66, 97 | 100, 307, 361 | 50 | 120 s |
+| It also stays low near the count of the last overload ([patch](../../prototypes/seats-that-creep.patch)) | 4, 21, 30 | 12, 62, 94 | 132, 311, 364 | 48 | 110 s |
+
+Both keep within the room, and neither ends the dips: no turn begins above a pressure of 1, and that lasts for the whole delay. Both come back more slowly, which a surge needs most, so neither was kept. On a real shard at ten times its users the turns stayed between 15 and 29.

@@ -397,6 +397,9 @@ void Flow::accept_greeting(Instant now) {
   const auto secret = accept_welcome(greeting, tag_.secret, tag_.ephemeral, station_->relay_public);
   if (secret) {
     auto session = std::make_shared<Session>(greeting, *secret, now);
+    if (lane_.greets_small_seat()) {
+      session->seat.hear({tunnel::Seat::Size::kSmall}, now);
+    }
     lane_.attach(session->tunnel);
     context_.listener.handle_greeting(*this, session, now);
     session_ = std::move(session);

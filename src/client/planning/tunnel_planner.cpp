@@ -13,6 +13,8 @@ constexpr Duration kIdleTick = 250ms;
 constexpr Duration kProbeInterval = 400ms;
 // Then less often, but at least this often while streams wait for it.
 constexpr Duration kLongestProbeInterval = 1s;
+// One that rations is in no hurry, unless a message waits.
+constexpr Duration kCrowdedProbeInterval = 3s;
 constexpr Duration kOutageProbeInterval = 2s;
 // A relay that has been in doubt for this long is tried by every route.
 constexpr Duration kLongDoubt = 3s;
@@ -33,6 +35,8 @@ constexpr float kFrameBytes = 20;
 constexpr Duration kFirstReminder = 16s;
 // No destination should wait a minute once its relay is back.
 constexpr Duration kLongestReminderPause = 45s;
+// By this factor an untried decoy must be lighter than all that work, for a small seat to try it.
+constexpr float kFarLighter = 1.5F;
 constexpr float kLargeUpload = 30e3;
 constexpr uint64_t kCalmBacklog = 300'000;
 // What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
@@ -145,8 +149,11 @@ Duration TunnelPlanner::pause(Instant now) const {
     return std::max({last_may_break_ ? kBrokenStagger : 0s,
                      last_bytes_ ? session.seat.pause_after(*last_bytes_) : 0s, back_off});
   }
+  const bool is_patient =
+      session.may_be_only_crowded(now) && parts_.streams.errand(session) != Seat::Errand::kMessage;
   const Duration interval =
-      kProbeInterval + std::max(now - session.state.doubted_since() - kRelayGone - 1s, 0ns) / 8;
+      (is_patient ? kCrowdedProbeInterval : kProbeInterval) +
+      std::max(now - session.state.doubted_since() - kRelayGone - 1s, 0ns) / 8;
   if (session.streams.empty()) {
     return std::max(std::min(interval, kLongestReminderPause), back_off);
   }
@@ -163,15 +170,17 @@ std::optional<Pick> TunnelPlanner::take_turn(Wants wants, Instant now) {
   // A crowded relay gets no flows to make up for those that it may refuse.
   const float plain_share =
       session_->seat.is_rationed() ? 0 : parts_.decoys.assessment().plain_share;
-  Turn turn{now, wants,
-            parts_.flows.supply_of(*session_, plain_share, attention_.longest_silence(now), now)};
+  Turn turn{now, wants, parts_.flows.supply_of(*session_, plain_share, longest_silence(now), now)};
   const bool is_desperate = turn.supply.steady <= 0ms && now - last_started_ > 1s;
   turn.decoys = parts_.flows.playable(parts_.decoys.decoys(), is_desperate, now);
   if (session_->state.is_doubted()) {
     return probe(turn);
   }
+  turn.only_pages_wait =
+      session_->seat.is_small() && parts_.streams.errand(*session_) != Seat::Errand::kMessage;
   if (keeps_to_known(now) && std::ranges::any_of(turn.decoys, is_known)) {
-    std::erase_if(turn.decoys, std::not_fn(is_known));
+    std::erase_if(turn.decoys,
+                  [&](const auto& each) { return !is_known(each) && !would_spare_relay(each); });
   }
   turn.can_wait =
       session_->demand.can_wait(*session_->tunnel, now) && !parts_.streams.any_unanswered();
@@ -214,7 +223,10 @@ std::optional<Pick> TunnelPlanner::probe(const Turn& turn) {
   if (!last_went_to_known_ || keeps_to_known(now)) {
     std::ranges::copy_if(due, std::back_inserter(known), is_known);
   }
-  if (now - session_->state.doubted_since() > kLongDoubt || session_->is_in_outage(now)) {
+  const bool keeps_to_light =
+      session_->may_be_only_crowded(now) && std::ranges::any_of(parts_.decoys.decoys(), is_light);
+  if ((now - session_->state.doubted_since() > kLongDoubt && !keeps_to_light) ||
+      session_->is_in_outage(now)) {
     Decoys decoys = playable_if_rested(known, now);
     // Another tunnel may have all the flows that those allow. This one is next, if it waits.
     const bool waits =
@@ -231,7 +243,9 @@ std::optional<Pick> TunnelPlanner::probe(const Turn& turn) {
 
 std::optional<Pick> TunnelPlanner::relieve_seat(const Turn& turn) {
   Seat& seat = session_->seat;
-  if (!seat.owes_relief(turn.now) || parts_.shortage.is_hopeless()) {
+  if (!seat.owes_relief(turn.now) ||
+      (turn.only_pages_wait && session_->tunnel->buffered() < tunnel::Seat::kBulk) ||
+      parts_.shortage.is_hopeless()) {
     return std::nullopt;
   }
   Decoys all = playable_if_rested(parts_.decoys.decoys(), turn.now);
@@ -278,12 +292,13 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
   const auto choose = [&](const Goal& goal, Decoys decoys) {
     return dispatcher_.choose({goal, std::move(decoys), turn.payment()}, now);
   };
-  if (now - kLongestDebt > owing_) {
+  if (now - kLongestDebt > owing_ && !is_away(now)) {
     owing_ = now;
     const Payment payment = turn.can_wait ? Payment::kIdleOnCredit : Payment::kFree;
-    return dispatcher_.choose({goal::Open{}, turn.decoys, payment}, now);
+    return dispatcher_.choose({goal::Open{}, fit_for_seat(turn.decoys, now), payment}, now);
   }
-  if (now - kStuck > session.times().stuck_since && now - tried_while_stuck_ > kTurnInterval) {
+  if (!turn.only_pages_wait && now - kStuck > session.times().stuck_since &&
+      now - tried_while_stuck_ > kTurnInterval) {
     tried_while_stuck_ = now;
     return choose(goal::Try{}, now - kLongStuck > session.times().stuck_since
                                    ? playable_if_rested(parts_.decoys.decoys(), now)
@@ -294,7 +309,8 @@ std::optional<Pick> TunnelPlanner::choose_carrier(const Turn& turn) {
         *session.tunnel, turn.supply.room, parts_.streams.errand(session), last_started_, now);
     // Its flows are too few to spend on decoys that have only ever failed.
     Decoys likely = turn.decoys;
-    std::erase_if(likely, [](const auto& each) { return each->only_failed(); });
+    std::erase_if(
+        likely, [&](const auto& each) { return each->only_failed() && !would_spare_relay(each); });
     const auto pick = choose(lack, std::move(likely));
     return pick ? pick : choose(lack, turn.decoys);
   }
@@ -352,17 +368,28 @@ goal::Room TunnelPlanner::lack_of_small_talk(const Forecast& supply) const {
           lack(session_->tunnel->awaited(), supply.down), within};
 }
 
+// On a small seat an answer waits for the next record of a visit that is under way.
+Duration TunnelPlanner::longest_silence(Instant now) const {
+  return std::max(attention_.longest_silence(now),
+                  session_->seat.is_small() ? kLongestSilence : 0s);
+}
+
+bool TunnelPlanner::is_away(Instant now) const {
+  return session_->seat.may_stay_away(now) && parts_.streams.are_all_pages(*session_);
+}
+
 bool TunnelPlanner::is_talking() const {
   return parts_.streams.any_talking(session_.get()) ||
          (is_current() && parts_.streams.any_talking(nullptr));
 }
 
 std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
-  const auto& [now, wants, supply, decoys, can_wait] = turn;
+  const auto& [now, wants, supply, decoys, can_wait, only_pages_wait] = turn;
   const Session& session = *session_;
   // Where all visits are short, none is ever steady for long enough.
   const bool just_began = supply.steady > 0ms && now - last_started_ < kOverlap / 2;
-  if (!wants.contact || supply.steady >= kOverlap || just_began) {
+  if (!wants.contact || supply.steady >= kOverlap || just_began ||
+      (only_pages_wait && is_away(now))) {
     return std::nullopt;
   }
   const Duration silence = now - session.last_heard();
@@ -379,7 +406,7 @@ std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
     return std::nullopt;
   }
   // After a costly or brief visit, the next starts only in time to be heard.
-  const Duration allowed = attention_.longest_silence(now);
+  const Duration allowed = longest_silence(now);
   const Duration lead = 3 * parts_.decoys.round_trip() + kIdleTick;
   const bool has_time = listens_dearly_ && (supply.steady > 0ms || silence < allowed - lead);
   const bool will_hear =
@@ -389,8 +416,8 @@ std::optional<Pick> TunnelPlanner::listen(const Turn& turn) {
   }
   const IdleBudget& budget = dispatcher_.idle_budget();
   auto pick = dispatcher_.choose(
-      {goal::Listen{budget.bytes_in(kDearestListener), std::max(allowed, kLongestSilence)}, decoys,
-       is_idle ? Payment::kIdleOnCredit : Payment::kFree},
+      {goal::Listen{budget.bytes_in(kDearestListener), std::max(allowed, kLongestSilence)},
+       fit_for_seat(decoys, now), is_idle ? Payment::kIdleOnCredit : Payment::kFree},
       now);
   if (pick) {
     next_listener_ =
@@ -472,6 +499,28 @@ bool TunnelPlanner::keeps_to_known(Instant now) const {
   constexpr Duration kTrialPause = 10s;
   return (session_->seat.is_small() || parts_.decoys.assessment().backs_off(now)) &&
          tried_unknown_ > now - kTrialPause;
+}
+
+// A crowded relay refuses first flows, so a user gets in by any decoy, and may never have got
+// through by the lightest. Its chat would then cost many times what it must.
+bool TunnelPlanner::would_spare_relay(const std::shared_ptr<Decoy>& decoy) const {
+  const auto is_as_light = [&](const auto& other) {
+    return is_known(other) && mean_bytes(other) < kFarLighter * mean_bytes(decoy);
+  };
+  return session_->seat.is_small() && mean_bytes(decoy) <= kLightVisit &&
+         std::ranges::none_of(parts_.decoys.decoys(), is_as_light);
+}
+
+// A visit that carries nothing is dear to a crowded relay, and its refusals are no fault of a
+// decoy's. So a small seat waits for a light one's short rest, and takes no heavy one meanwhile.
+Decoys TunnelPlanner::fit_for_seat(Decoys decoys, Instant now) const {
+  const auto serves = [&](const auto& each) {
+    return is_light(each) && each->rests_until() < now + kLongestSilence;
+  };
+  if (session_->seat.is_small() && std::ranges::any_of(parts_.decoys.decoys(), serves)) {
+    std::erase_if(decoys, [](const auto& each) { return mean_bytes(each) > kLightVisit; });
+  }
+  return decoys;
 }
 
 // Any other visit would only tell the relay that its client is still there.

@@ -72,6 +72,8 @@ class TunnelPlanner {
     Decoys decoys;
     // Nobody waits for what the tunnel carries, so the idle budget pays.
     bool can_wait = false;
+    // The seat is small, and what has not been sent or heard is held back on purpose.
+    bool only_pages_wait = false;
 
     [[nodiscard]] Payment payment() const { return can_wait ? Payment::kIdle : Payment::kFree; }
   };
@@ -90,11 +92,16 @@ class TunnelPlanner {
   bool say_farewell(Need need, Instant now);
 
   [[nodiscard]] bool is_current() const { return parts_.sessions.current() == session_; }
+  [[nodiscard]] Duration longest_silence(Instant now) const;
+  // Its turn is far off, and nothing else needs the relay, so it does not listen.
+  [[nodiscard]] bool is_away(Instant now) const;
   [[nodiscard]] bool is_talking() const;
   [[nodiscard]] goal::Room lack_of_small_talk(const Forecast& supply) const;
   [[nodiscard]] bool keeps_to_known(Instant now) const;
+  [[nodiscard]] bool would_spare_relay(const std::shared_ptr<Decoy>& decoy) const;
   [[nodiscard]] uint64_t requests_in_shortage(Instant now) const;
   [[nodiscard]] Decoys playable_if_rested(Decoys decoys, Instant now) const;
+  [[nodiscard]] Decoys fit_for_seat(Decoys decoys, Instant now) const;
   [[nodiscard]] Decoys due_for_probe(Instant now) const;
   [[nodiscard]] Decoys fit_for_farewell(Instant now) const;
   Demand demand(const Supply& supply, Instant now);

@@ -43,14 +43,16 @@ void Seat::hear(tunnel::Seat told, Instant now) {
   asked_ = kNever;
 }
 
-void Seat::review(tunnel::Tunnel& tunnel, bool has_new_streams, Instant now) {
+void Seat::review(tunnel::Tunnel& tunnel, bool has_new_streams, bool has_only_pages, Instant now) {
   // A wait for credit is no break.
   const bool has_backlog = tunnel.unsent() > 0 || tunnel.buffered() >= tunnel::Seat::kBulk;
   backlog_since_ = has_backlog ? std::min(backlog_since_, now) : kNever;
-  const bool is_due = told_.size == Size::kInLine ? now > heard_ + std::max(told_.wait, kAskAgain)
-                                                  : told_.size == Size::kSmall;
+  const Duration good_for =
+      has_only_pages && told_.away > 0s ? told_.away : std::max(told_.wait, kAskAgain);
+  const bool is_due =
+      told_.size == Size::kInLine ? now >= heard_ + good_for : told_.size == Size::kSmall;
   if (is_due && asked_ == kNever &&
-      (has_new_streams || tunnel.streams_aside() > 0 ||
+      (has_new_streams || (has_only_pages && told_.away > 0s) || tunnel.streams_aside() > 0 ||
        tunnel.unsent() + tunnel.awaited_by_streams() > kShortMessage)) {
     asked_ = tunnel.send_message(tunnel::MessageType::kWantTurn, {}) ? now : kNever;
   }

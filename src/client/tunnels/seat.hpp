@@ -14,10 +14,12 @@ class Seat {
 
   void hear(tunnel::Seat told, Instant now);
   // Asks for a turn if the tunnel has more to carry than a chat.
-  void review(tunnel::Tunnel& tunnel, bool has_new_streams, Instant now);
+  void review(tunnel::Tunnel& tunnel, bool has_new_streams, bool has_only_pages, Instant now);
 
   [[nodiscard]] bool is_small() const { return told_.size >= tunnel::Seat::Size::kSmall; }
   [[nodiscard]] bool is_rationed() const { return told_.size != tunnel::Seat::Size::kLarge; }
+  // Its place in line is kept, and its turn is not to be expected.
+  [[nodiscard]] bool may_stay_away(Instant now) const { return now < heard_ + told_.away; }
   // Cover is dearer while others wait for what it takes.
   void price(Demand& demand) const;
   [[nodiscard]] Instant small_since() const { return small_since_; }

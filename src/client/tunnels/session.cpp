@@ -7,6 +7,8 @@ namespace {
 
 // For this long a new tunnel is in haste, since its first streams have waited already.
 constexpr Duration kHaste = 1400ms;
+// A late relay catches up within seconds, unless its clients' tries keep it late.
+constexpr Duration kLongestCrowding = 10s;
 // Relays keep a tunnel without flows for longer than this.
 constexpr Duration kLongestIdle = 120s;
 
@@ -68,6 +70,11 @@ Instant Session::silent_since() const {
   const Instant heard = last_heard();
   const Instant asked = times_.first_asked > heard ? times_.first_asked : kNever;
   return std::max(std::min(asked, heard + kLongestDeafness), times_.in_use_since);
+}
+
+bool Session::may_be_only_crowded(Instant now) const {
+  return seat.is_rationed() && state.was_refused() &&
+         state.doubted_since() > now - kLongestCrowding;
 }
 
 bool Session::is_in_outage(Instant now) const {

@@ -77,6 +77,9 @@ class Session {
   }
   [[nodiscard]] bool seems_dead() const { return state.seems_dead(); }
   [[nodiscard]] bool takes_streams() const { return state.takes_streams(); }
+  // It is in doubt, but a relay that rations refuses flows whenever it is late. To try other decoys
+  // and tunnels at once would keep it so.
+  [[nodiscard]] bool may_be_only_crowded(Instant now) const;
   // Only confirmed streams wait for a relay that has been silent for so long.
   [[nodiscard]] bool is_in_outage(Instant now) const;
   // It is time to give it up.

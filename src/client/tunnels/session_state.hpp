@@ -35,6 +35,11 @@ class SessionState {
   // kNever unless there is a doubt. One that stood when the tunnel ended stands for good.
   [[nodiscard]] Instant doubted_since() const;
   [[nodiscard]] bool is_doubted() const { return doubted_since() != kNever; }
+  // It is in doubt only for a flow that stayed plain.
+  [[nodiscard]] bool was_refused() const {
+    const auto* doubted = std::get_if<Doubted>(&relay_);
+    return doubted != nullptr && doubted->sign == Sign::kRefusedFlow;
+  }
   [[nodiscard]] bool is_gone() const;
   [[nodiscard]] bool seems_dead() const { return is_doubted() || is_gone(); }
   [[nodiscard]] bool is_lost() const { return std::holds_alternative<Lost>(relay_); }

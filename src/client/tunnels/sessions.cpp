@@ -31,7 +31,11 @@ std::shared_ptr<Session> Sessions::current() const {
 }
 
 bool Sessions::wants_another(Instant now) const {
-  return now < seek_until_ || streams_.any_unanswered();
+  const auto is_awaited = [&](const auto& session) {
+    return !session->state.is_draining() && session->may_be_only_crowded(now);
+  };
+  return (now < seek_until_ || streams_.any_unanswered()) &&
+         std::ranges::none_of(sessions_, is_awaited);
 }
 
 void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> session, Instant now) {

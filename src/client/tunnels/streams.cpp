@@ -355,9 +355,16 @@ Seat::Errand Streams::errand(const Session& session) const {
     if (stream.purpose != Purpose::kPage) {
       return kMessage;
     }
-    most = sends || !stream.has_document() ? kPagesHandshake : most;
+    most = stream.has_document() ? most : kPagesHandshake;
   }
   return most;
+}
+
+bool Streams::are_all_pages(const Session& session) const {
+  const auto is_page = [&](StreamId id) { return streams_.at(id).purpose == Purpose::kPage; };
+  return !(session.streams.empty() && waiting_.empty()) &&
+         std::ranges::all_of(session.streams | std::views::values, is_page) &&
+         std::ranges::all_of(waiting_, is_page);
 }
 
 Newcomers Streams::newcomers(const Session& session) const {
@@ -436,7 +443,12 @@ std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& e
   return held_errors_.contains(id) ? std::nullopt : ending;
 }
 
-void Streams::close(StreamId id, tunnel::Ending ending) {
+void Streams::close(StreamId id, tunnel::Ending ending, Instant now) {
+  // Who gives up a page that has waited for long will try it again, or another.
+  if (const Stream& stream = streams_.at(id);
+      stream.purpose == Purpose::kPage && stream.deadline() < now) {
+    browses_until_ = std::max(browses_until_, now + kLongestWait);
+  }
   stop_waiting(id);
   // The relay lets only a program's own reset overtake the bytes that it holds.
   const bool is_ours = ending != tunnel::Ending::kFinished && streams_.at(id).failure;
@@ -517,12 +529,14 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
       }
     }
   } else if (const auto refusal = session.tunnel->ending(event.stream)) {
+    // Another relay may have the port, the descriptor or the memory.
+    const bool lacks = refusal == tunnel::Ending::kNoPort || refusal == tunnel::Ending::kOverLimit;
     if (refusal == tunnel::Ending::kTunnelLost) {
       session.state.drain();
-    } else if (refusal == tunnel::Ending::kNoPort && moved_at_ < now - kMoveAgain) {
+    } else if (lacks && moved_at_ < now - kMoveAgain) {
       moved_at_ = now;
       session.state.avoid(now + kLongestMove);
-    } else if (refusal != tunnel::Ending::kNoPort || session.takes_streams()) {
+    } else if (!lacks || session.takes_streams()) {
       stop_waiting(id);
       stream.refusal = refusal;
     }

@@ -39,7 +39,7 @@ class Streams {
   [[nodiscard]] ByteView peek(StreamId id) const;
   void consume(StreamId id, size_t count);
   [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const;
-  void close(StreamId id, tunnel::Ending ending);
+  void close(StreamId id, tunnel::Ending ending, Instant now);
   void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload, Instant now);
   std::optional<tunnel::Datagram> poll_datagram(StreamId id);
   std::optional<Event> poll_event();
@@ -86,6 +86,8 @@ class Streams {
   // Whether one of that tunnel's has more to say or to hear. Null stands for those that wait.
   [[nodiscard]] bool any_talking(const Session* session) const;
   [[nodiscard]] Seat::Errand errand(const Session& session) const;
+  // It has streams, or some wait for it, and all are taken for pages'.
+  [[nodiscard]] bool are_all_pages(const Session& session) const;
   [[nodiscard]] Newcomers newcomers(const Session& session) const;
 
  private:

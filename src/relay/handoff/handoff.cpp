@@ -343,6 +343,9 @@ std::optional<Outcome> Handoff::admit(Instant now) {
           place_ == Place::kNone ? admission.check_surplus(settings, is_spare_) : no_room) {
     return refusal;
   }
+  if (!replaces_one && !context_.seats.fits_opener(*profile_, {offer.seed}, now)) {
+    return Outcome::kOverloaded;
+  }
   if (place_ != Place::kAtFirstUse) {
     promised_tunnel_.emplace(place_ == Place::kNone ? admission.surplus_tunnels()
                                                     : admission.promised_tunnels());

@@ -158,7 +158,7 @@ class TunnelRecords final : public Records {
     auto session =
         std::make_shared<Session>(context, greeting.tunnel, welcome->secret, now, takeover.place);
     context.sessions.add(session);
-    lane_.greet(welcome->greeting);
+    lane_.greet(welcome->greeting, session->has_small_seat());
     return session;
   }
 

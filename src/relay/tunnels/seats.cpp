@@ -41,6 +41,10 @@ constexpr double kBurst = 1;
 constexpr double kSevere = 1.6;
 constexpr Duration kSevereOnset = 3s;
 constexpr double kSevereFall = 0.3;
+// By then new users are refused and lines are late, so turns give way sooner and faster.
+constexpr double kDire = 2;
+constexpr Duration kDireOnset = 1s;
+constexpr double kDireFall = 0.4;
 // A turn's load shows only a second or two later, so turns begin little faster than they end.
 constexpr double kPace = 1.3;
 // The long turns of an overload must not set the pace at which its seats come back.
@@ -56,6 +60,13 @@ constexpr uint64_t kFirstObjects = 100'000;
 // Nearly every page fits into one turn.
 constexpr Duration kLongestTurn = 15s;
 constexpr Duration kPollInterval = 100ms;
+// A client that listens is heard this often.
+constexpr Duration kPresence = 3s;
+// One listening visit lasts about as long.
+constexpr Duration kShortestAway = 15s;
+// So long after an overload, a new user gets in only by a visit of at most so many bytes.
+constexpr Duration kFullMemory = 3s;
+constexpr uint64_t kLightOpener = 40'000;
 // A user who leaves needs a new tunnel, and sites see another address.
 constexpr Duration kWorthLeaving = 5s;
 
@@ -74,6 +85,11 @@ bool Seats::Holder::fits_small_seat(Instant now) {
 
 bool Seats::Holder::starts_many(Instant now) const {
   return flows_.paid_until() > now - kFlowBurst + 2 * tunnel::Seat::kFlowGap;
+}
+
+bool Seats::Holder::is_away(Instant now) const {
+  return away_ > 0s && now < asked_ + away_ + kLongestDeafness &&
+         std::max(asked_, use().last_contact) < now - kPresence;
 }
 
 void Seats::Holder::give_up_seat() {
@@ -118,7 +134,7 @@ bool Seats::ration(double pressure, Duration elapsed, Instant now) {
   if (pressure <= kBurst || large_.empty()) {
     begin_turns(elapsed, now);
   }
-  if (static_cast<double>(large_.size() + line_.size()) > std::ceil(spell_.count)) {
+  if (!has_seats_for_all(now)) {
     spell_.unsettled = now;
   }
   return now - spell_.unsettled < kCalm;
@@ -128,12 +144,14 @@ void Seats::adapt(double pressure, Duration elapsed, Instant now) {
   const double seconds = elapsed / 1.0s;
   const auto taken = static_cast<double>(large_.size());
   const double target = now - overloaded_ < kBurstMemory ? kTarget : 1;
-  const bool is_severe = pressure > kSevere && overloaded_for_ >= kSevereOnset;
+  const bool is_dire = pressure > kDire && overloaded_for_ >= kDireOnset;
+  const bool is_severe = is_dire || (pressure > kSevere && overloaded_for_ >= kSevereOnset);
+  const double fall = is_dire ? kDireFall * pressure : kSevereFall;
   peak_ = std::max(std::min(pressure, kTarget), peak_ * (1 - elapsed / (1.0 * kPeakMemory)));
   // An overload that lasts is no swing, nor is a long time without one.
   const bool may_swing = overloaded_for_ < kSevereOnset && now - overloaded_ < 3 * kBurstMemory;
   const double gain = kGain * (may_swing ? std::max(kLeastGain, 1 - peak_ / kNearlyFull) : 1);
-  const double change = (is_severe ? -kSevereFall : gain * (target - pressure)) * seconds;
+  const double change = (is_severe ? -fall : gain * (target - pressure)) * seconds;
   if (change < 0) {
     spell_.unsettled = now;
     spell_.count = std::max(kFewest, std::min(spell_.count, 2 * (taken + 1)) * (1 + change));
@@ -174,12 +192,25 @@ bool Seats::is_over(Holder& holder, Instant now) const {
          (now - holder.since_ >= kLongestTurn && !line_.empty());
 }
 
+bool Seats::has_seats_for_all(Instant now) const {
+  double free = std::ceil(spell_.count) - static_cast<double>(large_.size());
+  for (auto next = line_.begin(); next != line_.end() && free >= 0; ++next) {
+    free -= (*next)->is_away(now) ? 0 : 1;
+  }
+  return free >= 0;
+}
+
 void Seats::begin_turns(Duration elapsed, Instant now) {
   const Duration turn = std::min(mean_turn_, kSlowestPace);
   const auto turns_in = [&](Duration span) { return kPace * spell_.count * (span / (1.0 * turn)); };
   turns_due_ = std::min(turns_due_ + turns_in(elapsed), 1 + turns_in(kPollInterval));
-  while (!line_.empty() && static_cast<double>(large_.size()) < spell_.count && turns_due_ >= 1) {
-    Holder& first = *line_.front();
+  for (auto next = line_.begin(); next != line_.end() &&
+                                  static_cast<double>(large_.size()) < spell_.count &&
+                                  turns_due_ >= 1;) {
+    Holder& first = **next++;
+    if (first.is_away(now)) {
+      continue;
+    }
     const bool still_waits = first.use().may_wait(now);
     turns_due_ -= still_waits ? 1 : 0;
     move(first, still_waits ? Size::kTurn : Size::kSmall, now);
@@ -194,6 +225,7 @@ void Seats::move(Holder& holder, Size size, Instant now) {
   holder.give_up_seat();
   holder.size_ = size;
   holder.since_ = holder.got_on_ = now;
+  holder.away_ = 0s;
   if (size == Size::kTurn) {
     holder.at_first_ = holder.at_last_ = holder.use();
     holder.place_ = large_.insert(large_.end(), &holder);
@@ -214,6 +246,11 @@ void Seats::ask(Holder& holder, Instant now) {
   if (holder.seat_size() == Size::kSmall) {
     move(holder, Size::kInLine, now);
   }
+  if (holder.seat_size() == Size::kInLine) {
+    const Duration away = std::min(seat_of(holder).wait * 3 / 4, tunnel::Seat::kLongestAway);
+    holder.away_ = away >= kShortestAway ? away : 0s;
+    holder.asked_ = now;
+  }
 }
 
 tunnel::Seat Seats::seat_of(const Holder& holder) const {
@@ -221,7 +258,16 @@ tunnel::Seat Seats::seat_of(const Holder& holder) const {
     return {holder.seat_size()};
   }
   const int64_t turns = holder.number_ - line_.front()->number_ + 1;
-  return {Size::kInLine, std::chrono::round<Duration>(mean_turn_ * turns / spell_.count)};
+  return {Size::kInLine, std::chrono::round<Duration>(mean_turn_ * turns / spell_.count),
+          holder.away_};
+}
+
+bool Seats::fits_opener(const cover::Profile& profile, cover::Seed seed, Instant now) const {
+  if (!rations() || now - overloaded_ >= kFullMemory) {
+    return true;
+  }
+  const cover::Visit visit = cover::draw(profile, seed);
+  return visit.offset(cover::Side::kClient) + visit.offset(cover::Side::kServer) <= kLightOpener;
 }
 
 void Seats::note_room_elsewhere(Instant now) { room_until_ = now + 3 * backplane::kRoomInterval; }

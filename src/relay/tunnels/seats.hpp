@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "cover/draw.hpp"
 #include "relay/rate_limit.hpp"
 #include "tunnel/seat.hpp"
 #include "wire/absence.hpp"
@@ -63,6 +64,8 @@ class Seats {
     [[nodiscard]] virtual Use use() const = 0;
     // Its turn has begun or ended.
     virtual void handle_seat(Instant now) = 0;
+    // It is in line, and would not hear of a turn.
+    [[nodiscard]] bool is_away(Instant now) const;
     [[nodiscard]] bool starts_many(Instant now) const;
 
     Seats& seats_;
@@ -72,6 +75,9 @@ class Seats {
     Instant since_;
     // Counts those who have joined the line.
     int64_t number_ = 0;
+    // When it last asked, and for how long it was then told that it may stay away.
+    Instant asked_;
+    Duration away_{};
     // What it had used when its turn began, and when it last got on.
     Use at_first_;
     Use at_last_;
@@ -87,6 +93,10 @@ class Seats {
   // Puts a small seat in line.
   void ask(Holder& holder, Instant now);
   [[nodiscard]] tunnel::Seat seat_of(const Holder& holder) const;
+  // Whether a new user may come in by that visit. Its client tries one decoy after another, so a
+  // shard that is full waits for a light one, and has room for many times as many users.
+  [[nodiscard]] bool fits_opener(const cover::Profile& profile, cover::Seed seed,
+                                 Instant now) const;
   // A tap has a shard with room, and this one's line is of its own making.
   void note_room_elsewhere(Instant now);
   // Whether its next stream would be served much sooner there. Only a user who is about to add load
@@ -120,6 +130,7 @@ class Seats {
   void adapt(double pressure, Duration elapsed, Instant now);
   void end_turns(Instant now);
   [[nodiscard]] bool is_over(Holder& holder, Instant now) const;
+  [[nodiscard]] bool has_seats_for_all(Instant now) const;
   void begin_turns(Duration elapsed, Instant now);
   void move(Holder& holder, tunnel::Seat::Size size, Instant now);
 

@@ -1,4 +1,4 @@
-# Bug 3830: in a crisis, chats on heavy decoys fill the backplane (open)
+# Bug 3830: in a crisis, chats on heavy decoys fill the backplane
 
 **Showed** in the simulator's crisis, where half of the lines were late and almost no page loaded. [At 90475a20](../../decisions/seats.md#fresh-seeds-and-the-way-back-from-an-overload), at the full size, 98.5% had been in time.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A crowded relay refuses new users' flows, so many get in by a heavy decoy while their light one has never worked. Two rules then keep a small seat off the light one:
 
-- For 10 s after a flow to any unproven decoy, it uses only proven ones (e0e1d272, for [bug 1545](1545-a-crowd-starves-a-narrow-user.md)).
+- For 10 s after a flow to any unproven decoy, it uses only proven ones (e0e1d272, for [bug 1545](../open/1545-a-crowd-starves-a-narrow-user.md)).
 - It passes over a decoy that has only failed (ce52418d, for [bug 1529](../fixed/1529-a-small-seat-wasted-its-flows.md)).
 
 A line of 80 bytes then buys a visit of about 400 KB, where the feed's takes 18. At 400 users such visits were 99 MB of the 146 that small seats bought for messages. They keep the backplane full, so the refusals go on.
@@ -33,12 +33,17 @@ refract-sim --crowd --chats --faults none --loss 0 --quiet 0 --seed 38275 --busy
 | Without the second rule | 60% |
 | No message buys a visit of over 200 KB | 63% |
 | A light decoy is exempt from the first rule, until a light one has worked | 87%; 86% on seed 38301 |
-| [From both rules](../../prototypes/light-decoys-for-a-small-seat.patch), which is the patch | 97%; 96% |
+| From both rules, which is the patch | 97%; 96% |
 
-**Why the patch is not in.** With it `Overload.PagesStillLoadWhenASurgeSpreadsOverManyRelays` fails, since all 12 relays end with tunnels. That happens on three of eight seeds with it, and on one without. The other tests of client, relay and simulator pass.
+**Why the patch was not in at first.** With it `Overload.PagesStillLoadWhenASurgeSpreadsOverManyRelays` fails, since all 12 relays end with tunnels. That happens on three of eight seeds with it, and on one without. The other tests of client, relay and simulator pass.
 It also has a cost: where the light decoy leads to no station, 61 of 80 lines were in time in the client's model, against 66. And the larger runs still miss 95%. What fills the backplane there was not traced.
 
 **The judge's violations** at 2,000 users are all "a stream failed though its relay did not". In a run of 0d32b95f each of the 13 was a new stream that had sent nothing and reached no destination. Those that were printed were refused at the 45 s deadline. With the patch there was none.
 One run of b8fecf73, with one shard, had two of "a dead flow's segment drew no reset", while its backplane dropped packets. Those were not traced. No run had a wrong byte, a lost stream or a decoy that was heard.
 
-**Tests.** Both of `HeavyStart` are expected to fail. The patch mends `AChatMovesToTheLightDecoy`. It cannot mend the other, whose user has no light decoy that works and spends about 270 KB on a line.
+**Fix.** The patch was not enough at 1,675 users (81%), where admission itself was the bottleneck: see [a cheap line](../../decisions/a-cheap-line.md). A small seat now tries any light decoy that is far lighter than all that work. A full shard lets new users in only by light visits, cuts turns sooner, and names the seat in its greeting.
+At 2,000 online, 100% of lines then came within 5 s, and no page failed.
+
+**Cost.** A user for whom only heavy decoys work gets in only 3 s after an overload, and [chats as dearly as before](../open/6320-a-chat-with-no-light-decoy-is-dear.md).
+
+**Tests.** `HeavyStart.AChatMovesToTheLightDecoy`, `SeatsTest.AFullShardLetsNewUsersIn*` and `.TurnsGiveWayWithin*`, `LaneTest.AGreetingsLastRecord*`.
