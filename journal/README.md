@@ -44,6 +44,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 
 ### Faults and overload
 
+- [A cheap line: overload without collapse](decisions/a-cheap-line.md)
 - [Flows that nobody is left to end](decisions/abandoned-flows.md)
 - [A flow that has lost its state is over](decisions/dead-flows.md)
 - [The fault model's clauses in full](decisions/fault-clauses.md)

@@ -58,7 +58,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 540: a client waits in vain behind an up tap that stays cut off (open)](open/0540-client-waits-behind-a-cut-off-up-tap.md)
 - [Bug 670: with only heavy decoys, idling costs more than its budget](open/0670-idle-budget-or-outage.md)
 - [Bug 680: too many shards for a very narrow link (open)](open/0680-too-many-shards-for-a-link.md)
-- [Bug 700: pages' first steps crowd out the turns](open/0700-small-seats-crowd-out-turns.md)
 - [Bug 710: a relay that starts beside a slow tap misjudges its clock (open)](open/0710-first-offset-behind-a-queue.md)
 - [Bug 762: seats swing where the pressure comes late and steeply (open)](open/0762-seats-swing.md)
 - [Bug 825: on Windows a paused program loses the last bytes before a reset (open)](open/0825-last-bytes-before-a-reset-on-windows.md)
@@ -136,7 +135,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3640: quick browsing takes all of a NAT's ports (open)](open/3640-quick-browsing-takes-a-nats-ports.md)
 - [Bug 3660: one invitation repeats one visit of each decoy (open)](open/3660-one-link-repeats-one-visit.md)
 - [Bug 3802: a busy nginx answers in other records than its profile has (open)](open/3802-a-busy-nginx-answers-in-other-records.md)
-- [Bug 3830: in a crisis, chats on heavy decoys fill the backplane (open)](open/3830-chats-on-heavy-decoys-fill-the-backplane.md)
 - [Bug 3861: a plain upload gets an error page (open)](open/3861-a-plain-upload-gets-an-error-page.md)
 - [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
 - [Bug 3960: a successor that doubts the first bytes skips IP IDs (open)](open/3960-a-doubting-successor-skips-ip-ids.md)
@@ -174,6 +172,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6223: the rig of `bench stalls` can still lose a few of a tap's frames](open/6223-the-rig-can-still-lose-a-taps-frames.md)
 - [Bug 6240: a made-up address leads to several servers if its name lists others each time (partly fixed)](open/6240-a-name-that-lists-one-server-at-a-time.md)
 - [Bug 6260: a page that Chromium saved stays in the desktop's recent files](open/6260-chromiums-saved-pages-stay-in-the-recent-files.md)
+- [Bug 6320: in a crowd, a chat with no light decoy is dear and late (open)](open/6320-a-chat-with-no-light-decoy-is-dear.md)
 - [Bug 6360: a relay's stall stretches a reordering that it plays](open/6360-a-relays-stall-stretches-a-played-reordering.md)
 - [Bug 6361: the simulator's judge misses an abort that is played as lost](open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md)
 
@@ -525,6 +524,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 652: an earlier connection's note opens a fence](fixed/0652-same-numbers.md)
 - [Bug 653: a relay lost track of a slow or silent tap's clock](fixed/0653-drift-behind-a-slow-tap.md)
 - [Bug 671: at the daily cap a destination could still wait over a minute](fixed/0671-late-error-at-the-cap.md)
+- [Bug 700: pages' first steps crowd out the turns](fixed/0700-small-seats-crowd-out-turns.md)
 - [Bug 711: a tap whose daemon had been away gave a living relay up](fixed/0711-an-absent-daemon-gave-a-relay-up.md)
 - [Bug 760: a repeated SYN passed for a decoy's distance](fixed/0760-a-repeated-syn-passed-for-distance.md)
 - [Bug 780: an event stream hung the survey](fixed/0780-an-event-stream-hung-the-survey.md)
@@ -910,6 +910,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3722: ordinary flows lost packets as a warden opened a link](fixed/3722-ordinary-packets-lost-as-a-link-opens.md)
 - [Bug 3800: an idle relay seemed late](fixed/3800-an-idle-relay-seemed-late.md)
 - [Bug 3801: pages slowed down more than they had when a relay's host was disturbed](fixed/3801-pages-slow-more-on-a-disturbed-host.md)
+- [Bug 3830: in a crisis, chats on heavy decoys fill the backplane](fixed/3830-chats-on-heavy-decoys-fill-the-backplane.md)
 - [Bug 3840: a hello that was late on the backplane showed too short a trip](fixed/3840-a-late-hello-showed-a-short-trip.md)
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)
@@ -1061,3 +1062,5 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6242: a line of spaces ended an `http://` answer's head](fixed/6242-a-line-of-spaces-ended-a-head.md)
 - [Bug 6261: a test of the safe browser could hang, and another proved nothing](fixed/6261-the-browsers-tests-could-hang-or-prove-nothing.md)
 - [Bug 6270: a test with a stored profile depended on when the lab's files were written](fixed/6270-stored-profile-depends-on-file-times.md)
+- [Bug 6321: streams were refused beside an idle relay](fixed/6321-refused-beside-an-idle-relay.md)
+- [Bug 6322: a crowded relay's refusals multiplied tunnels](fixed/6322-refused-flows-multiply-tunnels.md)

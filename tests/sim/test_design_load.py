@@ -1,11 +1,13 @@
 import copy
+import json
 
 import pytest
 
 from bench import design_load
 from bench.stall_runs import simulated
 from lab.promises.record import Row
-from lab.runtime import ROOT
+from lab.runtime import BIN, ROOT
+from lab.runtime import run as output
 from lab.stalls import Stalls
 
 RATE = 3
@@ -80,3 +82,15 @@ def test_stalls_leave_flows_plain_and_each_page_says_what_it_waited_for() -> Non
     for page in (*calm.pages, *stalled.pages):
         assert sum(page.waits.values()) == pytest.approx(page.seconds, abs=0.011)
         assert page.error or 0 < page.marks[0] < page.marks[1] <= page.seconds > page.least > 0
+
+
+def test_readers_load_page_after_page_and_one_in_eight_chats() -> None:
+    decoys = sorted(ROOT.glob("tests/operator/released/0.3.0/station/profiles/*.profile"))
+    printed = output([BIN / "bench-design-load", *decoys, "--readers", *(
+        "--users 3 --seconds 40 --slowness 2 --wake-us 20 --taps 2 --groups 1 --relays 1"
+        " --tap-flows 2000").split()])
+    loads = loads_of([json.loads(line) for line in printed.splitlines()])
+    assert not any(load["error"] for load in loads)
+    assert {load["page"] for load in loads if load["kind"] == "line"} == {0}
+    pages = {divmod(load["page"], 1 << 32) for load in loads if load["kind"] == "page"}
+    assert pages >= {(1, 0), (1, 1), (2, 0), (2, 1)}
