@@ -24,6 +24,7 @@ Only the last was built. The others were judged on paper.
 | The relay names the byte, and only after a true ServerHello | The draft guessed at the gate, by sizes, and so held the flight behind a second hello |
 | The relay raises that number when the client passes it with no offer | A connection that is opened ahead of its request would have its tickets delayed, even with a prompt relay |
 | Packets are numbered, and follow one that is away even after a release | Later packets overtook the returning ones: the draft's odd IP IDs and timestamps |
+| The gate drops a packet that comes back behind a later one | My first version let it pass, as paths reorder too. But packets that left the decoy 50 ms apart come back together, so a small reordering on the backplane showed as a large one: on one plain flow beside 33,629 handoffs, in a fourth campaign |
 | The gate ends the detour after 160 ms, and drops what comes back later | A dead relay would hang the flow, and a paused one reorder it |
 | Only the first 64 KB of the client's bytes count | A later connection on the ports of a stale watch was held |
 | Only while over 1% of watches are late | A calm station would pay a message for each flow, and a censor who replays a hello could see a delay that an untagged one never has |
@@ -72,5 +73,9 @@ Between neighbours above, 16 and 12 points fewer plain flows took 1.3 and 1.0 s 
 ## Promises
 
 Three campaigns with stalls: with no faults, with all, and with relays' deaths and reroutes. They had 57,157 handoffs, against 50,718 before on the same seeds. Neither side broke P1 or P3. No refused flow lost its page but under bug 13: 10 against 8, as more flows were claimed. Every flow with an odd header or a reset was read, or checked for a detour. None was a detour's doing. They were [6222](../bugs/fixed/6222-odd-ip-ids-while-taps-stall.md), [6360](../bugs/open/6360-a-relays-stall-stretches-a-played-reordering.md) and [6361](../bugs/open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md), which the old code shows too.
+
+A new relay with taps of 0.6.0, and the reverse, each ran in the lab with the relay stalled. No page failed, no packet went round, and no datagram was counted as forged.
+
+Untagged packets meet no new code, since the detour is judged only once an entry has been found. `./run bench tap` added 41 µs at the 99th percentile, but on a busy machine whose rig alone took 66. The verifier of Linux 6.18 walks 224,000 instructions of the longest program, and that of 7.3 walks 21,000.
 
 **Costs.** A rescued flow's first answer is as late as its relay was. A relay that dies in mid-detour costs that flow a retransmission. While machines stall, a replayed hello can show a delay.

@@ -74,6 +74,13 @@ TEST_P(DetourPath, NoPacketOvertakesOneThatIsAwayThoughTheFlowIsReleased) {
   EXPECT_TRUE(passes(Side::kDecoy, answer(4)));
 }
 
+TEST_P(DetourPath, APacketThatTheBackplaneHasReorderedIsLost) {
+  start();
+  expect_detour(2);
+  EXPECT_TRUE(comes_back(2));
+  EXPECT_FALSE(comes_back(1));
+}
+
 TEST_P(DetourPath, AFlowMakesOnlyOneDetour) {
   start();
   EXPECT_TRUE(comes_back(1));

@@ -62,14 +62,14 @@ inline bool takes_detour(Host& host, Entry& entry, FlowState state, Instant now)
   return host.store<6>(kDetourMarkAt, source, 6);
 }
 
-// Whether the packet of that number may go on to be judged. One that is late may have been
-// overtaken, and is dropped.
+// Whether the packet of that number may go on to be judged. One that has been overtaken, or is so
+// late that it may have been, is dropped: its timestamp would show that.
 inline bool ends_detour(Entry& entry, uint32_t number, Instant now) {
   backplane::Detour& detour = entry.will.detour;
-  if (number == 0 || number > detour.sent || !is_in_time(detour, now)) {
+  if (number <= detour.returned || number > detour.sent || !is_in_time(detour, now)) {
     return false;
   }
-  detour.returned = std::max<uint8_t>(detour.returned, number);
+  detour.returned = number;
   return true;
 }
 
