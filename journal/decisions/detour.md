@@ -60,6 +60,13 @@ Real daemons with the rest, on eight cores of a busy machine: seed 52817, 8 page
 | Detour | 5.67; 12.3 | 2.27 | 19.5 | 2.2 |
 | None | 6.67; 16.0 | 2.95 | 31.0 | 16.5 |
 
+Likewise with taps stalled, on seed 64409. No frame was lost.
+
+| Stalled | Median, s: none; detour | Wire | Plain, % | Flows lost to the answer |
+|---|---|---|---|---|
+| Both taps | 4.41; 4.02 | 2.34; 1.96 | 17.0; 7.4 | 178; 2 |
+| One of the two | 4.04; 3.56 | 2.10; 1.84 | 11.2; 5.5 | 94; 0 |
+
 ## Why the tester's cures gained so little
 
 | Cause | Evidence |
@@ -68,11 +75,11 @@ Real daemons with the rest, on eight cores of a busy machine: seed 52817, 8 page
 | That bed had little to gain. Its hog left 16 to 21% plain, where today's stalls leave 32% | From 4.4 and 4.8 s, the calm 3.5 s was a quarter away. The cures went 4.1 to 4.5 |
 | Its noise was as large as its gain | Three like runs gave 5.4, 6.9 and 7.0 s. Above, two like runs in one lab differ by 1.2 s, so only neighbours compare |
 
-Between neighbours above, 16 and 12 points fewer plain flows took 1.3 and 1.0 s off the median: about 0.08 s for each point. Nearly all of that was the wait for room downward.
+Between neighbours above, 16 and 12 points fewer plain flows took 1.3 and 1.0 s off the median: about 0.08 s for each point. Nearly all of that was the wait for room downward. So a cure gains in step with the plain flows that it removes, once nothing rations. A quiet machine then agreed on three seeds. What is left there with no plain flows, about a fifth of the calm time, was not traced.
 
 ## Promises
 
-Three campaigns with stalls: with no faults, with all, and with relays' deaths and reroutes. They had 57,157 handoffs, against 50,718 before on the same seeds. Neither side broke P1 or P3. No refused flow lost its page but under bug 13: 10 against 8, as more flows were claimed. Every flow with an odd header or a reset was read, or checked for a detour. None was a detour's doing. They were [6222](../bugs/fixed/6222-odd-ip-ids-while-taps-stall.md), [6360](../bugs/open/6360-a-relays-stall-stretches-a-played-reordering.md) and [6361](../bugs/open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md), which the old code shows too.
+Three campaigns with stalls: with no faults, with all, and with relays' deaths and reroutes. They had 57,157 handoffs, against 50,718 before on the same seeds. Neither side broke P1 or P3. No refused flow lost its page but under bug 13: 10 against 8. That bug needs a wiped gate, and stalls alone never brought it out. Every flow with an odd header or a reset was read, or checked for a detour. None was a detour's doing. They were [6222](../bugs/fixed/6222-odd-ip-ids-while-taps-stall.md), [6360](../bugs/open/6360-a-relays-stall-stretches-a-played-reordering.md) and [6361](../bugs/open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md), which the old code shows too.
 
 A new relay with taps of 0.6.0, and the reverse, each ran in the lab with the relay stalled. No page failed, no packet went round, and no datagram was counted as forged.
 
