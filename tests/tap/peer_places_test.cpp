@@ -59,8 +59,8 @@ TEST_P(PeerPlaces, ATapTakesTheLargestFleet) {
   }
   ASSERT_NO_THROW(reconfigure());
   for (const config::Relay& each : fleet.relays) {
-    for (uint16_t shard = 0; shard < each.shards; ++shard) {
-      const backplane::PeerId id{each.id, shard};
+    for (unsigned shard = 0; shard < each.shards; ++shard) {
+      const backplane::PeerId id{each.id, static_cast<uint16_t>(shard)};
       ASSERT_EQ(shared().peer(shared().find_peer(id)).id, id);
     }
   }
