@@ -18,6 +18,7 @@ The tap's tables change once, from layout 50 to 51. That takes an empty start of
 | 3962, a take-back exposes live flows | `Briefing::taken_back` |
 | 1472 and 1409, an outdated relay draws users | `Ping::edition` |
 | 1404, bursts of loss are played singly | `WatchReply::bursts` |
+| Races that a late relay loses | `Watch::detour_from`, which a tap of 0.6.0 takes for a repeated Watch, and the kind Detour, which goes only to a relay that asked for it |
 | 5405, a tap takes too few shards | A table of places by id |
 
 ## Bugs that need none
@@ -50,3 +51,15 @@ None of these was built.
 | 191, a link that fails unseen | The hook's `down` in the Briefing | The far router could then have users reset |
 | 1405, a successor's window | One more note at the gate | It would cost one of five SACK blocks |
 | 11 and 88, flows die with their gate | Moving the gate | A new design |
+
+## The upgrade
+
+Each run began on the programs of 3222be88, with three taps, three relays and three clients, two of which stayed old. Every client opened a checked stream each second, and two fetched pages. The lab's judge read the wire.
+
+| Run | Streams | Pages | Handoffs | Streams failed, pages failed, decoys heard |
+|---|---|---|---|---|
+| `roll --detach --routes` | 405 | 172 | 253 | None |
+| `roll --detach` among real routers, with a warden that drains | 297 | 153 | 182 | None |
+| Two new taps, one old, and old relays | 147 | 80 | 104 | None |
+
+The first two were made before the detour was added. In the third, two taps got their empty start by hand though `drain` had refused, and one flow was reset.

@@ -44,4 +44,14 @@ A tester (a model) found that a shard which waits for a core counts that as busy
 - Half busy is an eighth of a shard's capacity. The bound is now 80% busy, which is half of it.
 - One pong that was 5 ms late passed for a queue. It now takes four in a row. `Ports.GoOnRepeatingThroughAStallButNotIntoAQueue` shows that.
 
-In `loss-1` 630610, for 50 s on eight cores, 10.2% of the flows then skipped an IP ID. By its rule, a shard needs about 3 s of such loss before it repeats anything.
+**The goal of 5% is missed.** These runs of `loss-1` had eight cores of a crowded machine. The old programs were not run beside them.
+
+| Seed | Seconds | Flows that skipped an IP ID |
+|---|---|---|
+| 630610 | 50 | 10.2% |
+| 71001 | 150 | 16.5% |
+| 71001 | 45 | 7.3% |
+
+The last run counted why Emits went only once. Of 368,000, 39,000 did since the shard had yet to count enough lost pings, and 46 for a queue. All but 1,000 of the 39,000 fell into the first 11 s. The long run was not traced, and that cause cannot explain it. Its shards may have been over 80% busy.
+
+**Leads,** neither of which needs a message. Two lost pings within a hundred could start the repeats at once. And a busy shard could pause them without forgetting its count, which takes seconds to return.
