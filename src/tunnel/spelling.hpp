@@ -13,8 +13,8 @@
 
 namespace refract::tunnel {
 
-// `name` is in small letters, and has had `renewals` addresses before. It is not kept if it is so
-// short that the same spelling would soon stand for another address.
+// `name` is in small letters, and has had `renewals` addresses before. No kept spelling stands for
+// two addresses, so a name that has used its own up follows DNS. So does one of under nine letters.
 std::string spell(std::string name, uint32_t renewals);
 bool is_kept(std::string_view spelling);
 

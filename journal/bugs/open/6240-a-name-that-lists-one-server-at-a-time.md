@@ -10,6 +10,6 @@
 
 **Cost.** Made-up addresses are used up faster: at most 1,440 a day for a name that is dialled all day, of 33 million. A shard holds up to 16,384 servers' addresses for five minutes, or until its next dial, under hashes of tunnel and name.
 
-**Left.** Another tunnel, a gap of over five minutes, and names of under seven letters, whose spellings would repeat too soon. Only the client outlasts a tunnel, so it would have to hold the server's address. The [decision](../../decisions/tunnel-of-061.md) says why it does not.
+**Left.** Another tunnel, a gap of over five minutes, names of under nine letters, and names that have used their spellings up ([6500](../fixed/6500-a-kept-spelling-came-round-again.md)). Only the client outlasts a tunnel, so it would have to hold the server's address. The [decision](../../decisions/tunnel-of-061.md) says why it does not.
 
 **Tests.** `OneServerTest.AKeptSpelling*`, `OneServerTest.AProxyUsersNameFollowsDns`, `Spelling.*`, `DeviceTest.SoIsOneThatHasHadAStreamOnceAMinute`. `OneServerTest.AndItsTunnel` is expected to fail.
