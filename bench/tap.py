@@ -194,7 +194,9 @@ class Bench:
 def main() -> bool:
     cores = len(os.sched_getaffinity(0))
     arguments = parser(__doc__)
-    arguments.add_argument("--trace", default="standard", help="or a pcap or pcapng file")
+    arguments.add_argument("--trace", default="standard",
+                           help="or flights, in which a whole flight answers each hello at once,"
+                           " or a pcap or pcapng file")
     arguments.add_argument("--seconds", type=float, default=2, help="for each run")
     arguments.add_argument("--rounds", type=int, default=3, help="for each condition")
     arguments.add_argument("--only", nargs="+", choices=PARTS, default=PARTS)

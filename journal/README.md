@@ -100,6 +100,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Packets forged with the decoy's address](decisions/forged-sources.md)
 - [The handoff's corner cases](decisions/handoff-corner-cases.md)
 - [Winning the race with the decoy](decisions/handoff-speed.md)
+- [The gate keeps the decoy's flight for a late watch](decisions/kept-flights.md)
 - [A tag serves once](decisions/repeated-tags.md)
 - [A small offer, and frames in the first request](decisions/small-offer.md)
 - [The tag and the handoff](decisions/tag-and-handoff.md)

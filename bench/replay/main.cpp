@@ -18,7 +18,7 @@ void add_play(CLI::App& app, PlayOptions& options) {
   command.add_option("--cpus", options.cpus, "One for each queue")->required()->expected(1, 32);
   command.add_option("--poll", options.polled, "An open socket whose reads poll the next queue");
   command.add_option("--trace", options.trace,
-                     "standard, smallest, unlisted, flood, or a capture file");
+                     "standard, flights, smallest, unlisted, flood, or a capture file");
   command.add_option("--seed", options.seed);
   command.add_option("--at", options.at, "When to begin, in Unix time");
   command.add_option("--seconds", options.seconds)->check(CLI::Range(0.01, 600.0));

@@ -30,6 +30,7 @@ void for_each_at_once(size_t count, Work work) {
 std::vector<Script> scripts_for(const std::string& trace, const Decoys& decoys,
                                 crypto::Random& random) {
   return trace == "standard"   ? standard_scripts(decoys, random)
+         : trace == "flights"  ? standard_scripts(decoys, random, 5)
          : trace == "smallest" ? smallest_scripts(decoys, random)
          : trace == "flood"    ? flood_scripts(decoys, random)
          : trace == "unlisted" ? unlisted_scripts(random)

@@ -14,7 +14,7 @@ struct PlayOptions {
   std::vector<int> cpus;
   // Sockets that poll the tap's queues, dealt out to the lanes in turn.
   std::vector<int> polled;
-  // "standard", "smallest", "unlisted", "flood", or a capture file.
+  // "standard", "flights", "smallest", "unlisted", "flood", or a capture file.
   std::string trace = "standard";
   uint64_t seed = 1;
   // In Unix time. It starts as soon as it can, if that is later.

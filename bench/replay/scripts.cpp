@@ -79,14 +79,16 @@ void readdress(Frame& frame, const Endpoint& decoy) {
   raw::store_be16(&frame.bytes[layout.transport + (is_source ? 0 : 2)], decoy.port);
 }
 
-Script script_of(const std::vector<Packet>& packets, const Decoys& decoys, uint64_t link_draw) {
+// So many packets behind the hello are part of the opening too.
+Script script_of(const std::vector<Packet>& packets, const Decoys& decoys, uint64_t link_draw,
+                 size_t flight = 0) {
   const bool v4 = packets[0].bytes[0] >> 4 == 4;
   std::vector<Frame> frames;
   frames.reserve(packets.size());
   for (const Packet& packet : packets) {
     frames.push_back(frame_of(packet, link_header(v4, link_draw)));
   }
-  const size_t opening = mark_opening(frames);
+  const size_t opening = mark_opening(frames) + flight;
   const Endpoint& decoy = v4 ? decoys.v4 : decoys.v6;
   Script script{decoy.address};
   for (size_t i = 0; i < frames.size(); ++i) {
@@ -157,7 +159,7 @@ class Composer {
 
 }  // namespace
 
-std::vector<Script> standard_scripts(const Decoys& decoys, crypto::Random& random) {
+std::vector<Script> standard_scripts(const Decoys& decoys, crypto::Random& random, size_t flight) {
   std::vector<Script> scripts;
   for (uint64_t i = 0; i < 20; ++i) {
     Composer flow(i % 4 != 0, true, random);
@@ -165,6 +167,9 @@ std::vector<Script> standard_scripts(const Decoys& decoys, crypto::Random& rando
     flow.add(Side::kDecoy, tcp::kSyn | tcp::kAck);
     flow.add(Side::kClient, tcp::kAck);
     flow.add_hello(i < 10 ? 517 : 1900 + random.below(110));
+    for (size_t packet = 0; packet < flight; ++packet) {
+      flow.add_data(Side::kDecoy, flow.full_payload());
+    }
     for (int round = 0; round < 2; ++round) {
       flow.add_data(Side::kClient, 40 + random.below(700));
       for (int pair = 0; pair < 3; ++pair) {
@@ -174,7 +179,7 @@ std::vector<Script> standard_scripts(const Decoys& decoys, crypto::Random& rando
       }
       flow.add(Side::kDecoy, tcp::kAck);
     }
-    scripts.push_back(script_of(flow.packets, decoys, i));
+    scripts.push_back(script_of(flow.packets, decoys, i, flight));
   }
   return scripts;
 }

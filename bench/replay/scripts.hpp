@@ -20,7 +20,7 @@ struct Frame {
 
 struct Script {
   IpAddress decoy;
-  // From the SYN to the end of a candidate hello; empty if the flow has none.
+  // From the SYN to the end of a candidate hello, or of the flight; empty if the flow has none.
   std::vector<Frame> opening;
   // Played round and round for as long as the flow lives.
   std::vector<Frame> body;
@@ -33,8 +33,10 @@ struct Decoys {
 };
 
 // A transit link's mix: half the frames full, over a third bare acknowledgements; a quarter IPv6;
-// hellos of one segment and of two.
-std::vector<Script> standard_scripts(const Decoys& decoys, crypto::Random& random);
+// hellos of one segment and of two. The decoy answers each hello at once with `flight` full
+// packets.
+std::vector<Script> standard_scripts(const Decoys& decoys, crypto::Random& random,
+                                     size_t flight = 0);
 
 // Frames of 64 bytes, in both directions.
 std::vector<Script> smallest_scripts(const Decoys& decoys, crypto::Random& random);

@@ -249,7 +249,11 @@ void TapNode::handle_datagram(ByteView datagram) {
   }
   const backplane::Message message = message_in(datagram);
   const uint64_t wins = core_->counters()[tap::Count::kClaimsWon];
+  const uint64_t late_watches = core_->counters()[tap::Count::kLateWatches];
   core_->handle_datagram(datagram, local_now());
+  if (core_->counters()[tap::Count::kLateWatches] != late_watches) {
+    world_.judge.count("watches that were given a kept flight");
+  }
   if (core_->counters()[tap::Count::kClaimsWon] != wins) {
     note_win(*subject_of(world_.judge, message), sender(message),
              message.as<backplane::Claim>()->epoch);

@@ -2,6 +2,7 @@
 
 #include "crypto/envelope.hpp"
 #include "tap/hello_pieces.hpp"
+#include "tap/late_watch.hpp"
 #include "tap/relay_choice.hpp"
 
 namespace refract::tap {
@@ -30,7 +31,8 @@ crypto::Candidate candidate_of(const HelloCopy& hello) {
 
 Checker::Checker(const Tables& tables, const config::NodeKeys& keys, crypto::Random random,
                  backplane::Sink& sink)
-    : shared_(*tables.shared),
+    : tables_(tables),
+      shared_(*tables.shared),
       courier_(tables, sink),
       fragments_(tables, sink),
       random_(std::move(random)),
@@ -71,12 +73,18 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
                                    .number = copy.number,
                                    .time = copy.time};
     // Any later, and the relay would not know it for a second copy.
-    if (now - copy.time < kDeadline) {
+    constexpr Duration kLatest = 40ms;
+    if (now - copy.time < kLatest) {
       courier_.send(shared_.peer(copy.watcher), header, copy.view());
     }
     return;
   }
-  if (copy.part == HelloCopy::Part::kReuse) {
+  if (copy.part == HelloCopy::Part::kLateWatch) {
+    // Much later, its ports might be another watched flow's.
+    if (now - copy.time < kDeadline) {
+      send_flight(tables_, courier_, copy);
+    }
+  } else if (copy.part == HelloCopy::Part::kReuse) {
     tell_of_reuse(copy.flow, now);
   } else if (copy.part == HelloCopy::Part::kReset) {
     tell_taps({.kind = backplane::Kind::kReset, .time = now}, copy.view());

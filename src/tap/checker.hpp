@@ -34,8 +34,8 @@ struct CheckerCounts {
 // Finds the tags among one share of the link's hellos, and hands their flows to relays.
 class Checker {
  public:
-  // No hello waits longer for its check: by then even a far decoy has answered it.
-  static constexpr Duration kDeadline = 40ms;
+  // No hello waits longer for its check: by then most clients have sent their Finished.
+  static constexpr Duration kDeadline = 100ms;
 
   Checker(const Tables& tables, const config::NodeKeys& keys, crypto::Random random,
           backplane::Sink& sink);
@@ -74,6 +74,7 @@ class Checker {
   void tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface = {});
   void count_delay(Duration delay);
 
+  Tables tables_;
   Shared& shared_;
   Courier courier_;
   FragmentPath fragments_;

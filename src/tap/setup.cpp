@@ -252,14 +252,20 @@ HeapTables::HeapTables(Geometry geometry)
       handshake_buckets_(geometry.handshake_buckets),
       handshakes_(handshake_buckets_.size() * Bucket::kWays),
       archive_(geometry.archive_size),
+      flight_ring_(flight_ring_size(geometry.archive_size)),
       queues_(geometry.queues),
       notes_(flow_buckets_.size() * Notes::kPerBucket),
       shelves_(flow_buckets_.size() * Shelf::kPerBucket),
-      tables_{shared_.get(), flow_buckets_,
-              flows_,        handshake_buckets_,
-              handshakes_,   archive_,
-              queues_,       notes_,
-              shelves_,      {reinterpret_cast<backplane::PairKey*>(pair_keys_.get()), kPairKeys}} {
-}
+      tables_{shared_.get(),
+              flow_buckets_,
+              flows_,
+              handshake_buckets_,
+              handshakes_,
+              archive_,
+              flight_ring_,
+              queues_,
+              notes_,
+              shelves_,
+              {reinterpret_cast<backplane::PairKey*>(pair_keys_.get()), kPairKeys}} {}
 
 }  // namespace refract::tap

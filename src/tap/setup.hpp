@@ -57,6 +57,7 @@ class HeapTables {
   std::vector<Bucket> handshake_buckets_;
   std::vector<Handshake> handshakes_;
   std::vector<Archived> archive_;
+  std::vector<FlightPacket> flight_ring_;
   std::vector<Queue> queues_;
   std::vector<Notes> notes_;
   std::vector<Shelf> shelves_;

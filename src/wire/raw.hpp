@@ -104,7 +104,8 @@ T fetch_add(T& shared, std::type_identity_t<T> amount) {
   return __sync_fetch_and_add(&shared, amount);
 }
 
-inline bool swap_if(uint64_t& shared, uint64_t expected, uint64_t desired) {
+template <typename T>
+bool swap_if(T& shared, std::type_identity_t<T> expected, std::type_identity_t<T> desired) {
   return __sync_val_compare_and_swap(&shared, expected, desired) == expected;
 }
 

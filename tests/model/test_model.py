@@ -12,6 +12,7 @@ MODEL = Path(__file__).parents[2] / "model"
 MODELS = {
     "rules": ["handoff.pml"],
     "early_takeover": ["early_takeover.pml"],
+    "late_watch": ["late_watch.pml"],
 }
 # The bounds within which each of the warden's safeguards is first missed, if not the least.
 WARDENS_BOUNDS = {"VOUCHED": ["-DLOSSES=1"], "READS_ROUTER": ["-DLOSSES=1"],

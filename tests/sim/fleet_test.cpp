@@ -40,14 +40,28 @@ Scenario calm() {
 }
 
 TEST(Fleet, KeepsItsPromisesOnMachinesThatStall) {
-  EXPECT_EQ(simulate(calm()).counts["relay: refused, watch_late"], 0);
+  const auto late_watches = [](Report report) {
+    return report.counts["relay: refused, watch_late"] +
+           report.counts["watches that were given a kept flight"];
+  };
+  EXPECT_EQ(late_watches(simulate(calm())), 0);
   for (const auto stalls : {&Scenario::tap_stalls, &Scenario::relay_stalls}) {
     Scenario scenario = calm();
     scenario.*stalls = {80ms, 0.5};
     Report report = simulate(scenario);
     EXPECT_THAT(report.violations, IsEmpty());
     EXPECT_GT(report.counts["handoffs"], 0);
-    EXPECT_GT(report.counts["relay: refused, watch_late"], 0);
+    EXPECT_GT(late_watches(report), 0);
+  }
+}
+
+TEST(Fleet, FollowsFlowsWhoseFlightsPassedDuringAStall) {
+  for (const auto stalls : {&Scenario::tap_stalls, &Scenario::relay_stalls}) {
+    Scenario scenario = calm();
+    scenario.*stalls = {40ms, 0.3};
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_LT(20 * report.counts["relay: refused, watch_late"], report.counts["handoffs"]);
   }
 }
 

@@ -28,6 +28,8 @@ std::vector<Shape> shapes(tap::Geometry geometry) {
       {"noted", kArray, sizeof(tap::Notes), geometry.flow_buckets * tap::Notes::kPerBucket},
       {"shelves", kArray, sizeof(tap::Shelf), geometry.flow_buckets * tap::Shelf::kPerBucket},
       {"archive_ring", kArray, sizeof(tap::Archived), geometry.archive_size},
+      {"flight_ring", kArray, sizeof(tap::FlightPacket),
+       tap::flight_ring_size(geometry.archive_size)},
       {"queues", kArray, sizeof(tap::Queue), geometry.queues},
       {"pair_keys", kArray, sizeof(backplane::PairKey), tap::kPairKeys},
       {"rings", BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(int), tap::kCensusRing + 1},
@@ -120,6 +122,7 @@ void Maps::map_tables(tap::Geometry geometry) {
   tables_.notes = map_array<tap::Notes>("noted", flows * tap::Notes::kPerBucket);
   tables_.shelves = map_array<tap::Shelf>("shelves", flows * tap::Shelf::kPerBucket);
   tables_.archive = map_array<tap::Archived>("archive_ring", archive);
+  tables_.flight_ring = map_array<tap::FlightPacket>("flight_ring", tap::flight_ring_size(archive));
   tables_.queues = map_array<tap::Queue>("queues", queues);
   tables_.pair_keys = map_array<backplane::PairKey>("pair_keys", tap::kPairKeys);
 }

@@ -29,6 +29,9 @@ constexpr Family kShed{"refract_tap_shed_total", "Work left undone; its flow sta
                        "reason"};
 constexpr Family kActions{"refract_tap_tagged_packets_total", "Packets of tagged flows.", "action"};
 constexpr Family kWatches{"refract_tap_watches_total", "Requests to watch a flow."};
+constexpr Family kLateWatches{
+    "refract_tap_late_watches_total",
+    "Watches that came after the decoy's flight, and were given its copy."};
 constexpr Family kClaims{"refract_tap_claims_total", "Claims at this gate.", "outcome"};
 constexpr Family kRejected{"refract_tap_rejected_total", "Backplane datagrams ignored.", "reason"};
 constexpr Family kUnready{"refract_tap_unready_drops_total",
@@ -62,6 +65,7 @@ constexpr std::array<Row, static_cast<size_t>(Count::kCounts)> kRows{{
     {Count::kDeposed, kActions, "deposed"},
     {Count::kRecalled, kActions, "recalled"},
     {Count::kWatches, kWatches},
+    {Count::kLateWatches, kLateWatches},
     {Count::kClaimsWon, kClaims, "won"},
     {Count::kClaimsRefused, kClaims, "refused"},
     {Count::kForged, kRejected, "forged"},

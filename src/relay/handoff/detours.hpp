@@ -23,6 +23,11 @@ class Detours {
     return late_ > kTolerable && has_slack(to_decoy, to_shard);
   }
 
+  // With a nearer decoy, every packet of the relay's would be later than the decoy's.
+  static bool has_slack(Duration to_decoy, Duration to_shard) {
+    return to_decoy > to_shard + kLeastSlack;
+  }
+
  private:
   // In watches. One that is late is not enough.
   static constexpr double kMemory = 128;
@@ -30,11 +35,6 @@ class Detours {
 
   // For the shard's own work.
   static constexpr Duration kLeastSlack = 1ms;
-
-  // With a nearer decoy, every packet of the relay's would be later than the decoy's.
-  static bool has_slack(Duration to_decoy, Duration to_shard) {
-    return to_decoy > to_shard + kLeastSlack;
-  }
 
   double late_ = 0;
 };

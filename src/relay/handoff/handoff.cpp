@@ -66,6 +66,7 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& 
   } else if (reply.status != backplane::Status::kOk) {
     failure_ = Outcome::kWatchRefused;
   } else if (reply.is_gate != 0 && route_.gate == 0) {
+    gate_watched_at_ = at;
     follow(reply.syn_ack, tap);
     context_.paths[{route_.decoy, tap.id}].update(reply.roughness, reply.bursts);
   } else if (reply.is_gate != 0 && route_.gate != tap.id) {
@@ -199,6 +200,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     }
     if (const auto refusal = measure(*context_.port.find(route_.gate))) {
       return *refusal;
+    }
+    if (is_outpaced()) {
+      return end_race(Outcome::kWatchLate);
     }
     if (const auto refusal = admit(now)) {
       return *refusal;
@@ -360,6 +364,18 @@ Instant Handoff::finished_at() const {
   const Instant hello = arrival(follower_->trace(), kLeastHello);
   return std::min(arrival(follower_->trace(), found_->finished_at + 1),
                   hello + std::max(hello - syn_.time, kLeastRoundTrip));
+}
+
+// The gate's copy of the flight makes up for a delay, but not for a decoy that is nearer to the
+// taps than we are. Every answer in its name would be late.
+bool Handoff::is_outpaced() const {
+  const Tap* up_tap = context_.port.find(route_.up_tap);
+  const Tap* gate = context_.port.find(route_.gate);
+  const Duration by_us = ((up_tap != nullptr ? up_tap : gate)->round_trip + gate->round_trip) / 2;
+  return !Detours::has_slack(distance_.round_trip(), by_us) &&
+         std::ranges::any_of(follower_->trace().from_decoy, [&](const tcp::Sighting& seen) {
+           return seen.length > 0 && seen.at < gate_watched_at_;
+         });
 }
 
 // Rule 7. Any bytes that the decoy sent after it had the offer may be its answer.

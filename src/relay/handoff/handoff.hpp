@@ -83,6 +83,7 @@ class Handoff {
   [[nodiscard]] Decision wait() const;
   [[nodiscard]] bool is_under_way() const;
   [[nodiscard]] Instant finished_at() const;
+  [[nodiscard]] bool is_outpaced() const;
   [[nodiscard]] bool decoy_has_answered() const;
   [[nodiscard]] backplane::Claim make_claim(const FlowId& flow);
 
@@ -101,6 +102,7 @@ class Handoff {
   // When the first and the last tap took the watch.
   Instant first_watched_at_ = kNever;
   Instant watched_at_ = Instant::min();
+  Instant gate_watched_at_;
 
   std::optional<tcp::Follower> follower_;
   uint8_t syn_ack_copies_ = 0;

@@ -88,7 +88,8 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
     if (is_protected(*record) && record->size() > cover::kRecordFrame + crypto::kOfferChars) {
       server_random_ = server_random_ ? server_random_ : find_server_random(decoy_bytes);
       if (!server_random_) {
-        // It passed the gate a round trip before this record, so its copy is not merely late.
+        // It passed the gate a round trip before this record, so its copy is lost or nearly as
+        // late.
         records_left_ = 0;
         break;
       }

@@ -140,16 +140,63 @@ struct alignas(64) Entry {
   [[nodiscard]] bool was_taken() const { return state().silences() && !is_tentative(); }
 };
 
+// What is kept of a decoy's first flight (flights.hpp), in one word: the serial of its newest
+// packet, how many it has, and why it takes no more.
+struct Flight {
+  // A packet has passed that is not kept.
+  static constexpr uint32_t kBroken = 1;
+  // A watch has taken it over.
+  static constexpr uint32_t kTaken = 2;
+  static constexpr uint32_t kHasData = 4;
+  // Packets in all, and bare acknowledgements ahead of the data.
+  static constexpr uint32_t kMost = 20, kMostAhead = 4;
+
+  uint32_t word = 0;
+
+  [[nodiscard]] bool has(uint32_t flags) const { return (word & flags) != 0; }
+  [[nodiscard]] uint32_t count() const { return word >> 3 & 31; }
+  [[nodiscard]] uint32_t serial() const { return word >> 8; }
+  [[nodiscard]] Flight with(uint32_t next_serial, bool is_data) const {
+    return {next_serial << 8 | (count() + 1) << 3 | (word & kHasData) | (is_data ? kHasData : 0)};
+  }
+};
+
+struct alignas(64) FlightPacket {
+  Instant time;
+  uint64_t hash = 0;  // of its flow
+  // The flight with this packet, and without.
+  uint32_t flight = 0;
+  uint32_t before = 0;
+  uint32_t seq_end = 0;
+  uint16_t size = 0;
+  alignas(8) ByteArray<backplane::kMaxPacket> packet;
+
+  [[nodiscard]] bool is_newest_of(Flight whole, uint64_t of_flow) const {
+    return raw::peek(flight) == whole.word && raw::peek(hash) == of_flow;
+  }
+};
+
+// By default, room for 130 ms of a link's 25,000 handshakes a second, were they all with decoys.
+inline uint32_t flight_ring_size(uint32_t archive_size) { return archive_size / 16 + 256; }
+
 // A SYN or a SYN-ACK of a listed decoy's connection.
 struct alignas(64) Handshake {
   FlowId flow;
-  // With a SYN: where the hello ends in the client's bytes, or 0 before it has begun.
-  uint16_t hello_size = 0;
+  union {
+    // With a SYN: where the hello ends in the client's bytes, or 0 before it has begun.
+    uint16_t hello_size = 0;
+    // With a SYN-ACK: the low half of what its flight's first data acknowledged.
+    uint16_t hello_acknowledged;
+  };
   Side side{};
   // With a SYN: what the client has sent since. In microseconds, the time from the SYN to its bare
   // ACK, and then from that to its first data.
   enum class Sent : uint8_t { kSyn, kAck, kData } sent{};
-  uint32_t step_us = 0;
+  union {
+    uint32_t step_us = 0;
+    // With a SYN-ACK.
+    uint32_t flight;
+  };
   backplane::Passed packet;
   LinkHeader link;
 };
@@ -282,9 +329,10 @@ struct HelloCopy {
     kEarly,
     kFragment,
     kMirrored,
-    kReuse,     // reuse.hpp
-    kReset,     // for a decoy to which no way is known
-    kGateLink,  // gate_links.hpp
+    kLateWatch,  // flights.hpp
+    kReuse,      // reuse.hpp
+    kReset,      // for a decoy to which no way is known
+    kGateLink,   // gate_links.hpp
     kClientSample,
     kDecoySample,
   };
@@ -296,10 +344,13 @@ struct HelloCopy {
   uint16_t payload = 0;  // an offset into the packet
   Part part{};
   // With kMirrored: the watcher's place in Shared::peers, and the gate's count, or 0 for a
-  // client's.
+  // client's. With kLateWatch: the watcher, and the count before the flight.
   uint16_t watcher = 0;
   uint32_t number = 0;
-  uint32_t hello_wait_us = 0;  // as in a Tagged
+  union {
+    uint32_t hello_wait_us = 0;  // as in a Tagged
+    uint32_t flight;             // with kLateWatch
+  };
   alignas(8) ByteArray<backplane::kMaxPacket> packet;
 
   [[nodiscard]] ByteView view() const { return {packet.data(), size}; }

@@ -6,6 +6,7 @@
 #include "tap/path/compose.hpp"
 #include "tap/path/decoy_side.hpp"
 #include "tap/path/detour.hpp"
+#include "tap/path/flights.hpp"
 #include "tap/path/holes.hpp"
 #include "tap/path/old_socket.hpp"
 #include "tap/path/reuse.hpp"
@@ -205,9 +206,13 @@ inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
 inline Verdict forward_located(Host& host, Side side, bool may_detour = false) {
   const Layout& layout = host.scratch.layout;
   const Hash hash = hash_of(host, layout.flow);
-  if (side == Side::kDecoy && layout.payload_size() > 0 &&
-      host.shared.decoys.contains(layout.flow.key.decoy)) {
-    note_segment(host, hash);
+  if (side == Side::kDecoy && host.shared.decoys.contains(layout.flow.key.decoy)) {
+    if (layout.payload_size() > 0) {
+      note_segment(host, hash);
+    }
+    if (!layout.has(Layout::kSyn)) {
+      keep_flight(host, hash.value);
+    }
   }
   Entry* entry = find_entry(host, layout.flow, hash);
   if (side == Side::kDecoy && is_of_remnant(host, hash, entry)) {
@@ -248,14 +253,17 @@ inline Verdict forward_located(Host& host, Side side, bool may_detour = false) {
   if (side == Side::kDecoy && holds_back(host)) {
     return Verdict::kDrop;
   }
-  const bool of_note = layout.has(Layout::kSyn) || side == Side::kClient;
+  const bool of_note =
+      layout.has(Layout::kSyn) || side == Side::kClient || layout.payload_size() > 0;
   if (!of_note || !host.shared.decoys.contains(layout.flow.key.decoy)) {
     return onward_from(side);
   }
   if (layout.has(Layout::kSyn)) {
     note_syn(host, hash, side);
-  } else {
+  } else if (side == Side::kClient) {
     follow_handshake(host, hash);
+  } else {
+    note_unwatched(host, hash);
   }
   return onward_from(side);
 }

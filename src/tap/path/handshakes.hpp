@@ -40,6 +40,7 @@ inline void note_syn(Host& host, Hash hash, Side side) {
     handshake->side = side;
     handshake->hello_size = 0;
     handshake->sent = Handshake::Sent::kSyn;
+    handshake->flight = 0;
     handshake->packet.copies = 0;
   }
   record_headers(host.scratch, host.now(), handshake->packet);

@@ -15,6 +15,7 @@ struct Tables {
   std::span<Bucket> handshake_buckets;
   std::span<Handshake> handshakes;
   std::span<Archived> archive;
+  std::span<FlightPacket> flight_ring;
   std::span<Queue> queues;
   std::span<Notes> notes;
   std::span<Shelf> shelves;
@@ -55,6 +56,7 @@ class Host {
   Notes* notes(uint32_t index) { return &tables_.notes[index]; }
   Shelf* shelf(uint32_t index) { return &tables_.shelves[index]; }
   Archived* archived(uint32_t index) { return &tables_.archive[index]; }
+  FlightPacket* flight_packet(uint32_t index) { return &tables_.flight_ring[index]; }
   Queue* queue(uint32_t index) {
     return index < tables_.queues.size() ? &tables_.queues[index] : nullptr;
   }

@@ -121,6 +121,11 @@ inline bool apply_and_reply(Exchange exchange, Hash hash, bool declines) {
       gets_fragments(exchange.host, notice.flow.key, exchange.now)) {
     outcome.status = Status::kUnknown;
   }
+  // Rule 3. The gate has not counted that.
+  if (outcome.status == Status::kOk && kind == Kind::kWatch && outcome.entry != nullptr &&
+      !exchange.is_gate_of(*outcome.entry) && has_passed_unwatched(shared, notice.flow, hash)) {
+    outcome.status = Status::kUnknown;
+  }
   if (kind == Kind::kWatch) {
     reply_to_watch(exchange, outcome);
   } else if (kind == Kind::kOwn) {
@@ -137,6 +142,55 @@ REFRACT_VERIFIED_ONCE uint32_t settle_notice(Context context, uint16_t sender, i
   return with_host(context, [&](Host& host) {
     return apply_and_reply({host, host.scratch, sender, Instant(Duration(now))}, Hash{hash},
                            declines != 0);
+  });
+}
+
+// Returns how many copies had been numbered before.
+inline uint32_t count_passed(Entry& entry, uint32_t packets) {
+  raw::fetch_add(entry.state_word, packets * FlowState::kOnePacket);
+  return raw::fetch_add(entry.copies, packets);
+}
+
+// For the watch in scratch, once it has been applied. The entry takes over what was kept of the
+// decoy's flight, as if it had seen that pass.
+REFRACT_VERIFIED_ONCE uint32_t take_over_flight(Context context, uint16_t sender, uint64_t hashed) {
+  return with_host(context, [&](Host& host) {
+    Scratch& scratch = host.scratch;
+    const FlowId& flow = scratch.notice.flow;
+    const Hash hash{hashed};
+    Entry* entry = find_entry(host, flow, hash);
+    Handshake* syn_ack = find_handshake(host, flow, hash, Side::kDecoy);
+    if (!holds(entry, flow, host.now()) || syn_ack == nullptr ||
+        entry->gate != host.shared.self.id.node || entry->state().phase != Phase::kWatched ||
+        entry->state().owner != sender) {
+      return 0;
+    }
+    const Flight flight = close_flight(*syn_ack, Flight::kTaken);
+    // A watch that is ahead of all data needs no daemon here.
+    if (!flight.has(Flight::kHasData | Flight::kBroken) || flight.has(Flight::kTaken)) {
+      return 0;
+    }
+    if (flight.has(Flight::kBroken) || recall_flight(host, flight.word, hashed) == 0 ||
+        locate_recalled(host) == 0) {
+      // The relay might yet see the rest, and take that for all. It never gets this one's copy.
+      count_passed(*entry, 1);
+      return 0;
+    }
+    HelloCopy& copy = scratch.hello;
+    record_sent(scratch, *entry, copy.time);
+    if (seq_before(entry->next_seq, scratch.tally) || entry->next_seq == 0) {
+      entry->next_seq = scratch.tally;
+    }
+    copy.number = count_passed(*entry, flight.count());
+    raw::assign(copy.flow, flow);
+    copy.time = host.now();
+    copy.size = 0;
+    copy.part = HelloCopy::Part::kLateWatch;
+    copy.watcher = sender;
+    copy.flight = flight.word;
+    const bool is_told = host.copy_hello(hash.among(host.shared.checkers));
+    scratch.counters.add(is_told ? Count::kLateWatches : Count::kRingFull);
+    return 0;
   });
 }
 
@@ -168,6 +222,7 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
                     hash.value, declines) != 0;
   if (syn_ack != nullptr) {
     add_syn_ack(exchange, *syn_ack);
+    take_over_flight(exchange.host, exchange.sender, hash.value);
   }
   return replies;
 }

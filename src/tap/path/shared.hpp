@@ -181,6 +181,7 @@ struct DecoyLink {
 struct Shared {
   static constexpr uint32_t kDecoyLinks = 16384;
   static constexpr uint32_t kNextHops = 8192;
+  static constexpr uint32_t kUnwatched = 65536;
   static constexpr uint32_t kNoPeer = kMaxPeers;
   // This place stays blank, and stands for any peer that has none.
   static constexpr uint32_t kStranger = 0;
@@ -251,9 +252,12 @@ struct Shared {
 
   uint32_t queues_given = 0;
 
+  // How many packets of flights have been kept. The link's processors write it.
+  alignas(64) uint32_t flight_packets = 0;
+
   // A live shard, to stand in for a dead one. The daemon picks a near one, and without a daemon any
   // that pings replaces one that has fallen silent.
-  uint16_t spare_relay = 0;
+  alignas(64) uint16_t spare_relay = 0;
 
   Sampling sampling;
 
@@ -275,6 +279,8 @@ struct Shared {
   Recent<16384> fragmented_paths;
   // Those that SYN-ACKs for the client's side have lately had.
   Recent<1024> link_headers;
+  // By a flow's hash: more of that, and what its decoy's last data acknowledged (flights.hpp).
+  std::array<uint64_t, kUnwatched> unwatched{};
   std::array<NextHop, kNextHops> next_hops{};
   std::array<DecoyLink, kDecoyLinks> decoy_links{};
 
@@ -320,6 +326,7 @@ enum class Count : uint8_t {
   kDeposed,
   kRecalled,
   kWatches,
+  kLateWatches,
   kTableFull,
   kClaimsWon,
   kClaimsRefused,

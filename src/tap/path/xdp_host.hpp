@@ -11,8 +11,8 @@ struct MapName {
   int (*type)[BPF_MAP_TYPE_ARRAY];
 };
 [[gnu::section(".maps"), gnu::used]] MapName shared, scratch, flow_buckets, flows, syn_buckets,
-    handshakes, noted, shelves, archive_ring, queues, pair_keys, rings, ports, client_fork,
-    decoy_fork, stray_fork, split1, split2, split3, split4;
+    handshakes, noted, shelves, archive_ring, flight_ring, queues, pair_keys, rings, ports,
+    client_fork, decoy_fork, stray_fork, split1, split2, split3, split4;
 }
 
 namespace refract::tap {
@@ -50,6 +50,9 @@ class Host {
   static Notes* notes(uint32_t index) { return look_up<Notes>(noted, index); }
   static Shelf* shelf(uint32_t index) { return look_up<Shelf>(shelves, index); }
   static Archived* archived(uint32_t index) { return look_up<Archived>(archive_ring, index); }
+  static FlightPacket* flight_packet(uint32_t index) {
+    return look_up<FlightPacket>(flight_ring, index);
+  }
   static Queue* queue(uint32_t index) { return look_up<Queue>(queues, index); }
   static const backplane::PairKey* key_of(uint16_t node) {
     return look_up<backplane::PairKey>(pair_keys, node);
