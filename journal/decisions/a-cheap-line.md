@@ -63,9 +63,22 @@ With [light decoys](../bugs/fixed/3830-chats-on-heavy-decoys-fill-the-backplane.
 
 The third row lost because users now got in by a decoy of 42 KB, which counts as light, and never tried the one of 18 KB whose visits last. So a small seat tries any light decoy that is a third lighter than all that work.
 
+## Each rule left out
+
+| Without | Where | With it | Without it |
+|---|---|---|---|
+| Staying away | The real shard | 2.65 pages a second; 5 listening flows | 2.32; 12 |
+| | `--readers` | 2.5 | **2.7** |
+| The wait after a refusal | `--readers` | 2.5; 364 tunnels | 2.6; 476 |
+| Light openers; sooner cuts | The crisis of 800 | 100%; 6.5 | 100%; 6.4, and 100%; 6.5 |
+| Both of those | The crisis of 2,000 | 100%; 16.8; 1,873 refused | 99.4%; 13.4; 5,679 |
+
+The simulator's figures with the rule are from builds that differ a little: one lacked the rule about echoes, and one had more patience. So no single rule here carries the gain, and differences of a tenth are within the noise.
+The simulator's shard takes more light flows than a real one of the same peak, so staying away was judged on the real one. It is the rule to reconsider first, since it delays the news of a relay's death.
+
 ## What lost, or was not built
 
-- **More patience in a turn,** four times as much: 2.53 pages a second in the simulator, against 2.51.
+- **More patience in a turn,** four times as much: 2.53 pages a second in the simulator, against 2.51 for a slightly earlier build.
 - **To refuse a page whose wait is long** would cost no flow, but breaks the promise that none is refused for the line's length.
 - **To keep the document from the browser** until the turn would stop the page's further handshakes, but the user could not read it meanwhile.
 - **A longer greeting** would have needed a new version. Its record is padded with zeros, which older clients skip. A tap could forge that byte, but the client then asks for a turn, and the relay's answer puts it right.
