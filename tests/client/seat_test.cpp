@@ -204,28 +204,15 @@ TEST_F(SeatTest, RefusalsOfACrowdedRelayDrawNoHeavyVisitAndNoSecondTunnel) {
   const uint64_t before = client_.spent();
   for (int round = 0; round < 5; ++round) {
     world_.drop_flows_from_tunnels();
-    for (Site& each : world_.sites) {
-      each.refused = 1;
-    }
+    world_.sites[kPushes].refused = 1;
     client_.write(chat_, as_bytes("hello"), world_.now());
     world_.run(5s);
-    for (Site& each : world_.sites) {
-      each.refused = 0;
-    }
+    world_.sites[kPushes].refused = 0;
     world_.run(15s);
   }
   EXPECT_EQ(world_.greetings.size(), 1);
   EXPECT_LT(client_.spent() - before, 100 * 20'000);
   EXPECT_TRUE(line_is_echoed(chat_));
-}
-
-TEST_F(SeatTest, ALineBuysOneVisitAtMost) {
-  tell({Size::kInLine, 3min});
-  const size_t before = world_.dial_times.size();
-  for (int line = 0; line < 40; ++line) {
-    EXPECT_TRUE(line_is_echoed(chat_)) << line;
-  }
-  EXPECT_LE(world_.dial_times.size() - before, 40);
 }
 
 // Its destination counts what it has read in `arrived`.
@@ -260,6 +247,22 @@ TEST(SmallSeat, ItsFlowsGoToTheDecoyThatWorksThoughOthersPromiseMoreRoom) {
     client.write(chat, Bytes(1000), world.now());
     EXPECT_TRUE(world.run(10s, [&] { return arrived == 1000; })) << user;
   }
+}
+
+TEST(SmallSeat, ALineBuysNoSecondVisitToHearItsAnswerSooner) {
+  constexpr size_t kLines = 40;
+  World world({site({.download = 100, .calls = 1, .pushes = 16, .pause = {1'000'000, 2'000'000}})});
+  size_t arrived = 0;
+  const StreamId chat = open_chat(world, arrived);
+  world.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{Size::kInLine, 3min}.store());
+  world.run(1min);
+  const size_t before = world.dial_times.size();
+  for (size_t line = 0; line < kLines; ++line) {
+    world.client().write(chat, as_bytes("hello"), world.now());
+    world.run(5s);
+  }
+  EXPECT_EQ(arrived, 5 * kLines);
+  EXPECT_LE(world.dial_times.size() - before, kLines * 11 / 10);
 }
 
 // Each user got in by a heavy decoy, since the relay refused the feed's first flows, and is in

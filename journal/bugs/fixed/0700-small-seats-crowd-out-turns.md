@@ -25,4 +25,4 @@ Each refused flow then started probes and a search for another tunnel, which kep
 
 **Cost.** A page in a long line hears of its relay's death up to 45 s late. After a refused flow, the user of a relay that rations seeks no other for 10 s. An echo on a small seat can take a second longer.
 
-**Tests.** `SeatTest.APageStartsFewFlowsBeforeItsTurn`, `.WithNothingButAPage*`, `.RefusalsOfACrowdedRelay*` and `.ALineBuysOneVisitAtMost`; `SeatsTest.AUserWhoStaysAway*`.
+**Tests.** `SeatTest.APageStartsFewFlowsBeforeItsTurn`, `.WithNothingButAPage*` and `.RefusalsOfACrowdedRelay*`; `SmallSeat.ALineBuysNoSecondVisit*`; `SeatsTest.AUserWhoStaysAway*`.
