@@ -1065,3 +1065,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6321: streams were refused beside an idle relay](fixed/6321-refused-beside-an-idle-relay.md)
 - [Bug 6322: a crowded relay's refusals multiplied tunnels](fixed/6322-refused-flows-multiply-tunnels.md)
 - [Bugs 6500 and 6501: a kept spelling came round again, and led to the old server](fixed/6500-a-kept-spelling-came-round-again.md)
+- [Bug 6502: a relay could be resumed between `roll`'s command and its restart](fixed/6502-a-resume-before-an-ordered-restart.md)

@@ -346,8 +346,11 @@ struct Roll : Station {
   }
 
   Step go_on() const {
+    // A command may return before the restart that it has ordered.
     std::erase_if(note.restarting, [&](auto& each) {
-      return !nodes.contains(each.first) || !nodes.at(each.first).is_down();
+      const auto node = nodes.find(each.first);
+      return node == nodes.end() || has_restarted(node->second) ||
+             (!node->second.is_down() && !note.before.contains(each.first));
     });
     std::erase_if(progress.working, [&](auto& each) { return !nodes.contains(each.first); });
     if (progress.working.empty()) {

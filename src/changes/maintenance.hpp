@@ -23,7 +23,7 @@ struct Note {
   std::string upgrade;
   // By node, when the roll's command was last run for it: its run, and the taps that it heard.
   std::map<std::string, std::pair<std::string, uint64_t>> before;
-  // Those that have not answered since, and whether they were idle.
+  // Those that have not come back since, and whether they were idle.
   std::map<std::string, bool> restarting;
   // A roll's drains; the taps whose routes it may have moved; and those that an unfinished `drain`
   // has drained. Any other drain is the operator's, which only the operator ends.

@@ -22,10 +22,13 @@ class Operator:
         self.root, self.folder, self.host = root, root / "station", host
         self.fleet = self.folder / "fleet.toml"
 
+    def command(self, *words, under=()):
+        return ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", *on_day(STORED_AT["0.3.0"]),
+                *under, BIN / "refractctl", *words]
+
     def run(self, *words, under=()):
-        return subprocess.run(
-            ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", *on_day(STORED_AT["0.3.0"]), *under,
-             BIN / "refractctl", *words], cwd=self.folder, capture_output=True, text=True)
+        return subprocess.run(self.command(*words, under=under), cwd=self.folder,
+                              capture_output=True, text=True)
 
     def __call__(self, *words, ok=True):
         done = self.run(*words)

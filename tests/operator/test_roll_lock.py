@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lab.runtime import wait_until
@@ -45,6 +47,20 @@ def test_an_edit_does_not_resume_a_node_while_its_command_runs(ctl):
             assert RUNNING in ctl("apply", ok=False)
         finally:
             go.touch()
+
+
+def test_no_node_is_resumed_while_a_roll_awaits_the_restart_that_it_ordered(ctl):
+    ctl.run("set", "tap0", "draining", "true").check_returncode()
+    note = ctl.folder / ".roll"
+    with subprocess.Popen(ctl.command("roll", f"touch {ctl.root / 'ordered'}"), cwd=ctl.folder,
+                          start_new_session=True) as roll:
+        try:
+            wait_until((ctl.root / "ordered").exists, "the command", 120)
+            for _ in range(5):
+                time.sleep(0.3)
+                assert RUNNING in ctl("resume", "tap0", ok=False), note.read_text()
+        finally:
+            os.killpg(roll.pid, signal.SIGKILL)
 
 
 def as_if_restarted_since(note):
