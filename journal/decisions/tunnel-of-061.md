@@ -14,6 +14,7 @@ The version stays 2. An end of 0.6.0 ignores unknown notices, and looks a name u
 | 3300, a half-closed upload follows the horizon's error | Notice 128, *waits* | Programs that the client cannot see, and the cases in its table |
 | 6240, one address and several servers | A name's last two letters say that it is the device's kept answer | Another tunnel, a long gap, a short name |
 | 1363, a second dial | Nothing: the client knows which flows the relay cannot have read | Ports 80 and 443, by choice |
+| 700 and 3830, [a long line](a-cheap-line.md) | A last byte of the seat message: the seconds to stay away. A byte behind the greeting: a hint that the seat is small | The hint is absent if the greeting ends its record |
 
 ## What needs no protocol
 
