@@ -19,6 +19,7 @@ The tap's tables change once, from layout 50 to 51. That takes an empty start of
 | 1472 and 1409, an outdated relay draws users | `Ping::edition` |
 | 1404, bursts of loss are played singly | `WatchReply::bursts` |
 | Races that a late relay loses | `Watch::detour_from`, which a tap of 0.6.0 takes for a repeated Watch, and the kind Detour, which goes only to a relay that asked for it |
+| Races that a late watch loses | The gate's daemon sends the decoy's flight as FromDecoy, from a new table |
 | 5405, a tap takes too few shards | A table of places by id |
 
 ## Bugs that need none
@@ -58,8 +59,8 @@ Each run began on the programs of 3222be88, with three taps, three relays and th
 
 | Run | Streams | Pages | Handoffs | Streams failed, pages failed, decoys heard |
 |---|---|---|---|---|
-| `roll --detach --routes` | 405 | 172 | 253 | None |
+| `roll --detach --routes` | 183 | 104 | 145 | None |
 | `roll --detach` among real routers, with a warden that drains | 297 | 153 | 182 | None |
-| Two new taps, one old, and old relays | 147 | 80 | 104 | None |
+| Two new taps, one old, and old relays | 147 | 82 | 83 | None |
 
-The first two were made before the detour was added. In the third, two taps got their empty start by hand though `drain` had refused, and one flow was reset.
+The second was made before the detour and the late watch were added. Two earlier runs of the first, with 618 streams, lost none either. In the third, two taps got their empty start by hand though `drain` had refused, and one flow was reset.
