@@ -184,15 +184,6 @@ TEST_F(SeatsTest, OneWhoDoesNotComeBackLosesIt) {
   EXPECT_EQ(user.turns, 0);
 }
 
-TEST_F(SeatsTest, TurnsGiveWayWithinSecondsOnceNewUsersAreRefused) {
-  add_users(100);
-  for (User& user : users) {
-    user.used.has_backlog = true;
-  }
-  run(2500ms, [] { return 4.0; });
-  EXPECT_LT(seats.large(), 20);
-}
-
 TEST_F(SeatsTest, AFullShardLetsNewUsersInOnlyByLightVisits) {
   const auto fits = [&](size_t download) {
     return seats.fits_opener(cover::sample_profile({.download = download, .calls = 1}), {1}, now);

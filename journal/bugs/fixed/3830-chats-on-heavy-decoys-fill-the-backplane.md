@@ -41,9 +41,9 @@ It also has a cost: where the light decoy leads to no station, 61 of 80 lines we
 **The judge's violations** at 2,000 users are all "a stream failed though its relay did not". In a run of 0d32b95f each of the 13 was a new stream that had sent nothing and reached no destination. Those that were printed were refused at the 45 s deadline. With the patch there was none.
 One run of b8fecf73, with one shard, had two of "a dead flow's segment drew no reset", while its backplane dropped packets. Those were not traced. No run had a wrong byte, a lost stream or a decoy that was heard.
 
-**Fix.** The patch was not enough at 1,675 users (81%), where admission itself was the bottleneck: see [a cheap line](../../decisions/a-cheap-line.md). A small seat now tries any light decoy that is far lighter than all that work. A full shard lets new users in only by light visits, cuts turns sooner, and names the seat in its greeting.
+**Fix.** The patch was not enough at 1,675 users (81%), where admission itself was the bottleneck: see [a cheap line](../../decisions/a-cheap-line.md). A small seat now tries any light decoy that is far lighter than all that work. A full shard lets new users in only by light visits, and names the seat in its greeting.
 At 2,000 and at 6,700 online, 100% of lines then came within 5 s, and no page failed.
 
 **Cost.** A user for whom only heavy decoys work gets in only 3 s after an overload, and [chats as dearly as before](../open/6320-a-chat-with-no-light-decoy-is-dear.md).
 
-**Tests.** `HeavyStart.AChatMovesToTheLightDecoy`, `SeatsTest.AFullShardLetsNewUsersIn*` and `.TurnsGiveWayWithin*`, `LaneTest.AGreetingsLastRecord*`.
+**Tests.** `HeavyStart.AChatMovesToTheLightDecoy`, `SeatsTest.AFullShardLetsNewUsersIn*`, `LaneTest.AGreetingsLastRecord*`.

@@ -41,10 +41,6 @@ constexpr double kBurst = 1;
 constexpr double kSevere = 1.6;
 constexpr Duration kSevereOnset = 3s;
 constexpr double kSevereFall = 0.3;
-// By then new users are refused and lines are late, so turns give way sooner and faster.
-constexpr double kDire = 2;
-constexpr Duration kDireOnset = 1s;
-constexpr double kDireFall = 0.4;
 // A turn's load shows only a second or two later, so turns begin little faster than they end.
 constexpr double kPace = 1.3;
 // The long turns of an overload must not set the pace at which its seats come back.
@@ -144,14 +140,12 @@ void Seats::adapt(double pressure, Duration elapsed, Instant now) {
   const double seconds = elapsed / 1.0s;
   const auto taken = static_cast<double>(large_.size());
   const double target = now - overloaded_ < kBurstMemory ? kTarget : 1;
-  const bool is_dire = pressure > kDire && overloaded_for_ >= kDireOnset;
-  const bool is_severe = is_dire || (pressure > kSevere && overloaded_for_ >= kSevereOnset);
-  const double fall = is_dire ? kDireFall * pressure : kSevereFall;
+  const bool is_severe = pressure > kSevere && overloaded_for_ >= kSevereOnset;
   peak_ = std::max(std::min(pressure, kTarget), peak_ * (1 - elapsed / (1.0 * kPeakMemory)));
   // An overload that lasts is no swing, nor is a long time without one.
   const bool may_swing = overloaded_for_ < kSevereOnset && now - overloaded_ < 3 * kBurstMemory;
   const double gain = kGain * (may_swing ? std::max(kLeastGain, 1 - peak_ / kNearlyFull) : 1);
-  const double change = (is_severe ? -fall : gain * (target - pressure)) * seconds;
+  const double change = (is_severe ? -kSevereFall : gain * (target - pressure)) * seconds;
   if (change < 0) {
     spell_.unsettled = now;
     spell_.count = std::max(kFewest, std::min(spell_.count, 2 * (taken + 1)) * (1 + change));
