@@ -49,6 +49,9 @@ User::Lines act(User user, const json& task) {
   if (activity == "talk") {
     return user.talk(task["amount"], milliseconds(task["interval_ms"]));
   }
+  if (activity == "streams") {
+    return user.churn(dice, task["amount"]);
+  }
   if (activity == "video") {
     return user.watch_video();
   }

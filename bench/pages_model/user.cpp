@@ -242,6 +242,46 @@ std::shared_ptr<Connection> User::call(size_t up, size_t down, const std::functi
   return connection;
 }
 
+User::Lines User::churn(web::Dice dice, size_t seconds) {
+  constexpr size_t kLanes = 4;
+  constexpr size_t kOrder = 25;
+  struct Call {
+    std::shared_ptr<Connection> connection;
+    size_t lane;
+    bool is_answered = false;
+  };
+  Lines lines;
+  std::list<Call> calls;
+  // The last lane's streams are tiny, and wait for no other.
+  std::array<Instant, kLanes + 1> due{};
+  const auto add = [&](size_t lane) {
+    const size_t up = kOrder + (lane < kLanes ? dice.size({5e3, 1.5, 500e3}) : 1);
+    const size_t down = lane < kLanes ? dice.size({30e3, 1.5, 3e6}) : 1;
+    due[lane] = lane < kLanes ? kNever : world_.now() + 200ms;
+    Call& made = calls.emplace_back(nullptr, lane);
+    made.connection = call(up, down, [&, up, down, began = world_.now()] {
+      made.is_answered = true;
+      if (made.lane < kLanes) {
+        due[made.lane] = world_.now() + dice.seconds(0.05, 0.5);
+        lines.push_back({{"ok", true},
+                         {"seconds", to_seconds(world_.now() - began)},
+                         {"bytes_down", down},
+                         {"bytes_up", up}});
+      }
+    });
+  };
+  for (const Instant end = world_.now() + 1s * seconds; world_.now() < end; world_.run(10ms)) {
+    std::erase_if(calls, [](const Call& each) { return each.is_answered; });
+    for (size_t lane = 0; lane < due.size(); ++lane) {
+      if (due[lane] <= world_.now()) {
+        add(lane);
+      }
+    }
+  }
+  world_.run(kTimeout, [&] { return std::ranges::all_of(calls, &Call::is_answered); });
+  return lines;
+}
+
 User::Lines User::outlive_crashes(web::Dice dice, size_t crashes) {
   constexpr Duration kInterval = 200ms;
   constexpr size_t kOrder = 25;

@@ -42,6 +42,8 @@ class User {
   Lines chat(web::Dice dice);
   // As in `bench promises`: how long after each crash of its relay a new stream brings a byte.
   Lines outlive_crashes(web::Dice dice, size_t crashes);
+  // As in that benchmark with no fault: short calls to one host, each over a new connection.
+  Lines churn(web::Dice dice, size_t seconds);
 
  private:
   struct Host {
