@@ -199,6 +199,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Which of the user's warnings became defaults](decisions/user-warnings.md)
 - [What the client concludes must expire, or be tested again](decisions/verdicts.md)
 - [The whole device, and direct sites](decisions/whole-device.md)
+- [Where the wire's bytes go, and what could be saved](decisions/wire-account.md)
 - [Which decoys a client uses](decisions/working-set.md)
 
 ## Runs

@@ -146,7 +146,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3970: two benchmarks gave worse figures than earlier releases had (open)](open/3970-two-benchmarks-got-worse.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
-- [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (open)](open/4010-slowest-pages-got-slower.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
 - [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
@@ -175,6 +174,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6320: in a crowd, a chat with no light decoy is dear and late (open)](open/6320-a-chat-with-no-light-decoy-is-dear.md)
 - [Bug 6360: a relay's stall stretches a reordering that it plays](open/6360-a-relays-stall-stretches-a-played-reordering.md)
 - [Bug 6361: the simulator's judge misses an abort that is played as lost](open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md)
+- [Bug 6382: pages have no margin under 2 wire bytes, and miss it on mixed routes (open)](open/6382-pages-have-no-margin-on-wire.md)
 
 ## Fixed
 
@@ -922,6 +922,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3980: a visit ended with an alert if its tunnel ended during the claim](fixed/3980-a-tunnel-ends-during-a-claim.md)
 - [Bug 3981: one route group's full link did not make a shard ration](fixed/3981-one-groups-queue-is-hidden.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
+- [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (fixed)](fixed/4010-slowest-pages-got-slower.md)
 - [Bug 5000: a program closed in a dead uplink, and its site never got the FIN (fixed)](fixed/5000-a-fin-is-lost-in-a-dead-uplink.md)
 - [Bug 5001: a relay with no route lost streams after two minutes, not 15 (fixed)](fixed/5001-a-relay-with-no-route-loses-streams-early.md)
 - [Bug 5002: an upload was cut if a site that had half-closed paused for 15 minutes (fixed)](fixed/5002-an-upload-is-cut-behind-a-shut-window.md)
@@ -1064,5 +1065,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6270: a test with a stored profile depended on when the lab's files were written](fixed/6270-stored-profile-depends-on-file-times.md)
 - [Bug 6321: streams were refused beside an idle relay](fixed/6321-refused-beside-an-idle-relay.md)
 - [Bug 6322: a crowded relay's refusals multiplied tunnels](fixed/6322-refused-flows-multiply-tunnels.md)
+- [Bug 6380: downloads save ports that are not scarce (fixed)](fixed/6380-downloads-save-ports-that-are-not-scarce.md)
+- [Bug 6381: a run of calls is taken for a page (fixed)](fixed/6381-a-run-of-calls-is-taken-for-a-page.md)
 - [Bugs 6500 and 6501: a kept spelling came round again, and led to the old server](fixed/6500-a-kept-spelling-came-round-again.md)
 - [Bug 6502: a relay could be resumed between `roll`'s command and its restart](fixed/6502-a-resume-before-an-ordered-restart.md)

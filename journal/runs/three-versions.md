@@ -84,7 +84,7 @@ The same in turn on three cores of a shared Xeon VM, with 47fec380 as *now* and 
 | Before | 3.15, 3.31, 2.63 | 13.0, 11.2, 11.7 | 1.92, 1.83, 2.04 | 11.7, 12.5, 12.4 |
 | Now | **3.29, 3.44, 2.82** | **16.3, 13.1, 14.8** | 1.93, 1.91, 1.89 | 11.5, 12.3, 11.9 |
 
-The median is equal on one machine, and 4 to 7% longer on the other. The slowest pages are slower in all six pairs: [bug 4010](../bugs/open/4010-slowest-pages-got-slower.md).
+The median is equal on one machine, and 4 to 7% longer on the other. The slowest pages are slower in all six pairs: [bug 4010](../bugs/fixed/4010-slowest-pages-got-slower.md).
 
 ## Transfers
 

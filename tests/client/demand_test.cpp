@@ -2,10 +2,20 @@
 
 #include <gmock/gmock.h>
 
+#include "client/planning/expected_wait.hpp"
+#include "client/planning/port_budget.hpp"
 #include "crypto/random.hpp"
 
 namespace refract::client {
 namespace {
+
+// What it costs that its backlog gets no room in the next seconds.
+float cost_of_waiting(Demand demand) {
+  demand.expected = {};
+  demand.exchanges = {};
+  const Forecast none;
+  return ExpectedWait(demand, none, 0).with_no_visit();
+}
 
 // A program that speaks to one host, and a relay that announces the answers.
 class DemandTest : public testing::Test {
@@ -191,6 +201,65 @@ TEST_F(DemandTest, RoomIsOrderedAheadForABatchButNotForAVideo) {
   open();
   EXPECT_GT(expected_after(5ms), 300'000);
   EXPECT_EQ(expected_after(1s), 0);
+}
+
+TEST_F(DemandTest, ManyStreamsInARowToOneHostAreNoPage) {
+  const auto dial = [&](int times) {
+    for (int count = 0; count < times; ++count) {
+      now_ += 100ms;
+      open();
+      model_.wrote(kHost, 517, true, tunnel_, now_);
+    }
+  };
+  dial(12);
+  EXPECT_TRUE(as_page()) << "a browser dials so often";
+  dial(12);
+  EXPECT_FALSE(as_page());
+  EXPECT_GT(total(predict().exchanges), 1);
+  EXPECT_EQ(total(predict().expected.back().down), 0) << "no call has had a large answer";
+  model_.opened_stream("other.example", tunnel_, now_);
+  EXPECT_TRUE(as_page());
+  dial(24);
+  now_ += 2s;
+  open();
+  EXPECT_TRUE(as_page());
+}
+
+TEST_F(DemandTest, ASlowPagesLargeBacklogCountsAsATransfersDoes) {
+  for (int count = 0; count < 4; ++count) {
+    open();
+  }
+  for (int count = 0; count < 15; ++count) {
+    exchange(300'000);
+  }
+  ASSERT_TRUE(as_page());
+  const Demand page = predict();
+  Demand transfer = page;
+  transfer.worth = kUsualWorth;
+  EXPECT_GT(cost_of_waiting(page), 0.7 * cost_of_waiting(transfer));
+}
+
+TEST_F(DemandTest, ALongDownloadOrdersSecondsAheadOnlyWhenPortsRunLow) {
+  PortBudget ports(512);
+  const auto ordered_after = [&](int flows) {
+    for (int count = 0; count < flows; ++count) {
+      ports.spend(now_);
+    }
+    const Demand demand = model_.predict(
+        tunnel_, {true, {}, {}, 80ms, {}, 0, forecast_page_as_learned, ports.scarcity(now_)}, now_);
+    return total(demand.expected.back().down) - total(demand.expected.back().down, 1s);
+  };
+  open();
+  for (int count = 0; count < 500; ++count) {
+    now_ += 20ms;
+    const uint64_t from = std::exchange(extent_, extent_ + 100'000);
+    announce(stream_, extent_ + 100'000);
+    deliver(stream_, extent_, from);
+    tunnel_.consume(stream_, 100'000);
+    predict();
+  }
+  EXPECT_LT(ordered_after(90), 500'000) << "those have brought its 50 MB";
+  EXPECT_GT(ordered_after(270), 3'000'000);
 }
 
 TEST_F(DemandTest, WhatFollowsALongLoginIsATransferFromItsStart) {

@@ -27,6 +27,12 @@ constexpr Duration kShortPath = 90ms;
 constexpr float kMostPageWire = 8;
 // Wire bytes for each one upward, by sites of light visits. Beyond that no decoy has much room.
 constexpr float kDearUpward = 40;
+// The forecast lets a slow page wait for the later scenes of visits that are paid for. A large
+// backlog would wait seconds for each few megabytes, though it fills whatever is bought. So its
+// length counts, as a transfer's does.
+constexpr Duration kSlowPage = 2s;
+constexpr float kLargeBacklog = 1.5e6;
+constexpr Worth::Queueing kBacklogWorth{0.5F, 210e3, 2.1F};
 
 constexpr Duration kQuietAfter = 3s;
 // A stream that opens after this much quiet is for the next page.
@@ -66,7 +72,9 @@ constexpr float kBulkWire = 2;
 constexpr float kDownloadExcess = 1.5F;
 constexpr Guess kMoreDown{0.8F, 2.6F, 8.7F};
 // A long download is likely to go on for seconds more, so a large visit's later room will be of
-// use. In case it does not, that guess is kept to a share of what it has brought.
+// use. In case it does not, that guess is kept to a share of what it has brought. It serves only to
+// save ports, and whatever it has bought is wasted at the end, so it counts as far as they are
+// scarce.
 constexpr Guess kLaterDown{3.5F, 11, 30};
 constexpr float kLongDownload = 20e6;
 constexpr float kLaterShare = 0.08F;
@@ -89,6 +97,13 @@ constexpr Duration kPrompt = 100ms;
 constexpr size_t kBatchRounds = 3;
 constexpr Guess kMoreOfBatch{3e6, 3, 16};
 constexpr Guess kBatchExchanges{4, 0, 16};
+
+// A browser opens up to six streams to a host. So many in a row to one host are a script's calls,
+// each on its own. Taken for a page, they would get room for objects that never come.
+constexpr size_t kLeastCalls = 16;
+constexpr float kCallsPatience = 0.5F;
+constexpr float kCallsExchanges = 4;
+constexpr float kCallsMoreUp = 0.3F;
 
 // A file that is fetched in pieces shows as rounds too, but unlike a video it hardly pauses.
 constexpr int kPiecePerPause = 4;
@@ -151,8 +166,9 @@ DemandModel::DemandModel(std::shared_ptr<History> history)
 
 void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
                                 Instant now) {
-  if ((now - last_active_ > kBetweenPages || now - burst_.began > kLongestPage) &&
-      !is_small_talk()) {
+  const bool paused = now - last_active_ > kBetweenPages;
+  redials_ = std::exchange(last_dialled_, host) == host && !paused ? redials_ + 1 : 0;
+  if ((paused || now - burst_.began > kLongestPage) && !is_small_talk()) {
     begin_burst(host, tunnel, now);
   }
   spoke(host, tunnel, now);
@@ -248,6 +264,10 @@ bool DemandModel::spans_hosts(Instant now) const {
   return now - hosts_.back().second < kQuietAfter;
 }
 
+bool DemandModel::is_run_of_calls(Instant now) const {
+  return redials_ >= kLeastCalls && now - opened_.back() < kBetweenPages && !spans_hosts(now);
+}
+
 // A large object is part of a page if streams were opened for others lately.
 bool DemandModel::is_bulk(Instant now) const {
   const bool in_page = burst_.streams > kBulkStreams && now - opened_.front() < kPageSpan;
@@ -278,13 +298,33 @@ Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting
       spread(guessed.down, kMoreOfBatch, 1, asked, kUsualRoundTrip);
       demand.expected = outcomes_of(guessed);
     }
+  } else if (is_run_of_calls(now)) {
+    expect_calls(demand, now);
   } else if (is_bulk(now)) {
-    expect_bulk(demand, now);
+    expect_bulk(demand, setting, now);
   } else {
-    demand.most_wire_per_useful = kMostPageWire;
-    setting.forecast_page(signs(demand, setting, now), demand);
+    expect_page(demand, setting, now);
   }
   return demand;
+}
+
+void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant now) const {
+  demand.most_wire_per_useful = kMostPageWire;
+  setting.forecast_page(signs(demand, setting, now), demand);
+  if (now - burst_.began > kSlowPage && demand.down > kLargeBacklog) {
+    demand.worth.down = kBacklogWorth;
+    demand.worth.fades_from = kUsualWorth.fades_from;
+  }
+}
+
+// The next calls will be like the latest.
+void DemandModel::expect_calls(Demand& demand, Instant now) const {
+  demand.patience = kCallsPatience;
+  Forecast guessed;
+  spread(guessed.up, kMoreUp, kCallsMoreUp * writes_.at(now), 0, kUsualRoundTrip);
+  spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
+  demand.expected = outcomes_of(guessed);
+  expect_steadily(demand.exchanges, kCallsExchanges, 1);
 }
 
 void DemandModel::expect_talk(Demand& demand, const Setting& setting, Instant now) const {
@@ -346,7 +386,7 @@ PageSigns DemandModel::signs(const Demand& demand, const Setting& setting, Insta
 
 // A burst may hold one transfer after another, or two at once. So its totals say nothing of which
 // way bytes flow now.
-void DemandModel::expect_bulk(Demand& demand, Instant now) const {
+void DemandModel::expect_bulk(Demand& demand, const Setting& setting, Instant now) const {
   const float going_down = demand.down + wave_.at(now);
   const bool has_downloaded = burst_.down > std::min(4 * burst_.up, kBulkDown);
   const bool upward =
@@ -362,7 +402,8 @@ void DemandModel::expect_bulk(Demand& demand, Instant now) const {
     demand.link_down *= kDownloadExcess;
     spread(guessed.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
     const float earned = kLaterShare * std::max(burst_.down - kLongDownload, 0.0F);
-    spread(guessed.down, kLaterDown, std::min(wave_.at(now), earned), 0, kUsualRoundTrip);
+    const float later = setting.port_scarcity * std::min(wave_.at(now), earned);
+    spread(guessed.down, kLaterDown, later, 0, kUsualRoundTrip);
   }
   demand.expected = outcomes_of(guessed);
   const float fading = std::exp(-ratio(now - last_active_, kWaveLife));

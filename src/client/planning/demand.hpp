@@ -97,6 +97,8 @@ class DemandModel {
     // The bytes on the wire that a byte upward costs.
     float upward_price = 0;
     PageForecaster forecast_page = forecast_page_as_learned;
+    // As in PortBudget.
+    float port_scarcity = 0;
   };
 
   explicit DemandModel(std::shared_ptr<History> history);
@@ -133,15 +135,21 @@ class DemandModel {
   void observe(const tunnel::Tunnel& tunnel, Instant now);
   [[nodiscard]] bool is_small_talk() const;
   [[nodiscard]] bool spans_hosts(Instant now) const;
+  [[nodiscard]] bool is_run_of_calls(Instant now) const;
   [[nodiscard]] bool is_bulk(Instant now) const;
   void expect_talk(Demand& demand, const Setting& setting, Instant now) const;
+  void expect_page(Demand& demand, const Setting& setting, Instant now) const;
+  void expect_calls(Demand& demand, Instant now) const;
   [[nodiscard]] PageSigns signs(const Demand& demand, const Setting& setting, Instant now) const;
-  void expect_bulk(Demand& demand, Instant now) const;
+  void expect_bulk(Demand& demand, const Setting& setting, Instant now) const;
 
   std::shared_ptr<History> history_;
   Burst burst_;
   // When the latest streams were opened.
   std::deque<Instant> opened_;
+  // The latest stream's host, and how many streams before it went there with no pause between.
+  std::string last_dialled_;
+  size_t redials_ = 0;
   // The hosts that were spoken to last, and when. The latest is first.
   std::array<std::pair<std::string, Instant>, 3> hosts_;
   Instant last_spoke_{};

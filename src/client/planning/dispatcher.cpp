@@ -52,7 +52,7 @@ std::optional<Pick> Dispatcher::choose(Need need, Instant now) const {
     if (!ports_.allows(now)) {
       return std::nullopt;
     }
-    asked.port = ports_.used(now) * kLastPort;
+    asked.port = ports_.scarcity(now) * kLastPort;
   }
   auto pick = client::choose(need.goal, need.decoys, asked);
   if (!pick) {

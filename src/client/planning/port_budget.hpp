@@ -20,11 +20,9 @@ class PortBudget {
       : at_once_(kAtOnce * static_cast<float>(ports)), pace_(kPaceOf512 * 512 / ports) {}
 
   [[nodiscard]] bool allows(Instant now) const { return used(now) < 1 || is_on_pace(now); }
-  // How much of the first share is taken, from 0 to 1.
-  [[nodiscard]] float used(Instant now) const {
-    return static_cast<float>(starts_.end() - std::ranges::upper_bound(starts_, now - kHeld)) /
-           static_cast<float>(at_once_);
-  }
+  // How much a port is worth saving, from 0 to 1. Saving costs wire and time, and most downloads
+  // end long before the bound, so this rises slowly at first.
+  [[nodiscard]] float scarcity(Instant now) const { return used(now) * used(now); }
   void spend(Instant now) {
     if (is_on_pace(now)) {
       last_paced_ = now;
@@ -43,6 +41,11 @@ class PortBudget {
   static constexpr float kAtOnce = 0.7F;
   static constexpr Duration kPaceOf512 = 1200ms;
 
+  // How much of the first share is taken.
+  [[nodiscard]] float used(Instant now) const {
+    return static_cast<float>(starts_.end() - std::ranges::upper_bound(starts_, now - kHeld)) /
+           static_cast<float>(at_once_);
+  }
   [[nodiscard]] bool is_on_pace(Instant now) const { return now - pace_ >= last_paced_; }
 
   size_t at_once_;

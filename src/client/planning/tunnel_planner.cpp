@@ -583,7 +583,8 @@ Demand TunnelPlanner::demand(const Supply& supply, Instant now) {
       .round_trip = parts_.decoys.round_trip(),
       .newcomers = parts_.streams.newcomers(session),
       .upward_price = upward_price(),
-      .forecast_page = forecaster != nullptr ? *forecaster : forecast_page_as_learned};
+      .forecast_page = forecaster != nullptr ? *forecaster : forecast_page_as_learned,
+      .port_scarcity = dispatcher_.ports().scarcity(now)};
   Demand demand = session.demand.predict(*session.tunnel, setting, now);
   if (parts_.shortage.is_hopeless()) {
     const auto worth = static_cast<float>(parts_.shortage.worth_awaiting(*session.tunnel, now));
