@@ -49,6 +49,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A flow that has lost its state is over](decisions/dead-flows.md)
 - [The fault model's clauses in full](decisions/fault-clauses.md)
 - [Flows that outlive the nodes that knew them](decisions/lost-memory.md)
+- [A relay's memory limit follows its machine](decisions/memory-of-the-machine.md)
 - [Overload: constants and past runs](decisions/overload-tuning.md)
 - [Refusing before degrading](decisions/overload.md)
 - [A relay's own trouble passed for the destination's](decisions/own-trouble.md)

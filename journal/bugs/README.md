@@ -148,7 +148,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
-- [Bug 5403: ended flows fill a relay that does not ration (open)](open/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
 - [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
 - [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
 - [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
@@ -969,7 +968,8 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5400: users' UDP sockets took the resolver's ports (fixed)](fixed/5400-udp-sockets-took-the-resolvers-ports.md)
 - [Bug 5401: a new bundle filled a nearly idle relay (fixed)](fixed/5401-a-new-bundle-filled-the-relay.md)
 - [Bug 5402: after a drain or a short outage, a relay locked its own users out (fixed)](fixed/5402-a-resumed-relay-locked-its-users-out.md)
-- [Bug 5404: a tunnel buffered more than the manual's limit (the manual is corrected)](fixed/5404-a-tunnel-buffered-more-than-its-limit.md)
+- [Bug 5403: ended flows filled a relay that did not ration](fixed/5403-ended-flows-fill-a-relay-that-does-not-ration.md)
+- [Bug 5404: a tunnel buffered four times its limit](fixed/5404-a-tunnel-buffered-more-than-its-limit.md)
 - [Bug 5405: a tap takes fewer shards than it has places (fixed)](fixed/5405-a-tap-takes-fewer-shards-than-promised.md)
 - [Bug 5500: an upload beside a download waits for its ports (fixed)](fixed/5500-an-upload-waits-for-a-downloads-ports.md)
 - [Bug 5501: an upload that follows a download crawls (fixed)](fixed/5501-an-upload-after-a-download-crawls.md)

@@ -95,7 +95,8 @@ The rule is now the same for both: **a wait is load only while work keeps coming
 | Median page, s | 15.6; 15.7 | 6.0; 6.0 |
 | Failed pages | 19; 15 | 0; 1 |
 | Real relay stalled, 10 pages a second, seed 7612: carried; median; rationing | 7.0; 8.0 s; 63% | 8.1; 6.7 s; 0 |
-| The same at 8, seed 7611, where neither rations (an earlier draft) | 6.3; 5.2 s | 6.0; 5.7 s |
+| Both real taps stalled, seed 7613. The rig's links were late in the second run | 3.3; 36.5 s; 78% | 4.9; 13.3 s; 0 |
+| The relay stalled at 8, seed 7611, where neither rations (an earlier draft) | 6.3; 5.2 s | 6.0; 5.7 s |
 
 The real runs are single ones on eight cores, beside compilers. About 40% of flows stay plain before and after, which is what remains of the slowdown.
 

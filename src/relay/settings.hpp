@@ -21,6 +21,8 @@ class Settings {
   [[nodiscard]] Catalogue& catalogue() { return catalogue_; }
   // The signed bundle to hand to clients that have an older one. Throws Error if it is not sound.
   void set_bundle(std::string text);
+  // The machine has only so many bytes for users, whatever `max_megabytes` allows.
+  void fit_into(size_t bytes) { memory_of_machine_ = bytes; }
 
   [[nodiscard]] const config::Fleet& fleet() const { return fleet_; }
   [[nodiscard]] const Catalogue& catalogue() const { return catalogue_; }
@@ -39,6 +41,10 @@ class Settings {
     return std::max<uint64_t>(bundle_serial_, catalogue_.last_round().time_since_epoch() / 1s);
   }
   [[nodiscard]] const EgressPolicy& egress_policy() const { return egress_policy_; }
+  // In bytes, for the whole relay.
+  [[nodiscard]] size_t memory_limit() const {
+    return std::min(size_t{self_.max_megabytes} << 20, memory_of_machine_);
+  }
   // One shard's part of a limit on the whole relay.
   [[nodiscard]] size_t share(size_t limit) const {
     return (limit + self_.shards - 1) / self_.shards;
@@ -68,6 +74,7 @@ class Settings {
   std::map<uint16_t, backplane::PairKey> pair_keys_;
   Catalogue catalogue_;
   std::shared_ptr<const std::string> bundle_ = std::make_shared<const std::string>();
+  size_t memory_of_machine_ = SIZE_MAX;
   uint64_t bundle_serial_ = 0;
   uint64_t bundle_digest_ = 0;
   mutable Misses misses_;

@@ -75,6 +75,8 @@ struct Limits {
   size_t streams = 512;
   size_t send_budget = 16 << 20;
   size_t receive_budget = 8 << 20;
+  // Each stream may hold a little beyond the send budget, until all together hold this much.
+  size_t send_ceiling = SIZE_MAX;
 };
 
 }  // namespace refract::tunnel

@@ -206,10 +206,16 @@ void Tunnel::handle_farewell() {
   }
 }
 
+// Near the ceiling, thousands would wake for room that one can fill.
 void Tunnel::wake_writers() {
-  absl::erase_if(blocked_, [this](StreamId id) {
-    const bool ready = room_for(at(id)) > 0;
+  size_t promised = buffered_ - std::min(uncovered_, buffered_);
+  absl::erase_if(blocked_, [&](StreamId id) {
+    const Stream& stream = at(id);
+    const size_t room =
+        promised < limits_.send_ceiling || stream.outgoing.held() == 0 ? room_for(stream) : 0;
+    const bool ready = room > 0;
     if (ready) {
+      promised += room;
       events_.push_back({Event::Kind::kWritable, id});
     }
     return ready;

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "relay/host.hpp"
 #include "relay/rig.hpp"
 #include "wire/backplane/load.hpp"
@@ -69,11 +68,17 @@ TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   });
 }
 
+// Bug 5403.
 TEST_F(AdmissionTest, EntriesOfEndedFlowsRaiseThePressureBeforeTheyRefuseFlows) {
+  stats.flows = 2;
   while (!refusals().back()) {
     ++stats.entries;
   }
-  KNOWN_BUG(5403, { EXPECT_GT(admission.pressure(*settings), 1); });
+  EXPECT_EQ(admission.load(*settings), 1);
+  EXPECT_TRUE(admission.lacks_room(*settings));
+  expect_refusals_in_order(Outcome::kFlowLimit, [&, most = stats.entries](double share) {
+    stats.entries = static_cast<size_t>(share * static_cast<double>(most));
+  });
 }
 
 TEST_F(AdmissionTest, FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes) {
@@ -149,6 +154,15 @@ TEST_F(AdmissionTest, ShortOfFlowsLikewise) {
 TEST_F(AdmissionTest, ShortOfMemoryLikewise) {
   expect_refusals_in_order(Outcome::kMemoryLimit, [&](double share) {
     stats.in_flight = static_cast<size_t>(share * settings->self().max_megabytes * (1 << 20));
+  });
+}
+
+// Bug 1471.
+TEST_F(AdmissionTest, AndOnAMachineWithLessMemoryThanItsSettingsAllow) {
+  constexpr size_t kRoom = 600 << 20;
+  settings->fit_into(kRoom);
+  expect_refusals_in_order(Outcome::kMemoryLimit, [&](double share) {
+    stats.in_flight = static_cast<size_t>(share * kRoom);
   });
 }
 

@@ -61,6 +61,32 @@ TEST_F(SessionTest, WhatTheKernelHoldsForADestinationCountsAsMemory) {
   KNOWN_BUG(1471, { EXPECT_GE(with_them, context.stats.reserved() + peer.received.size()); });
 }
 
+// Bug 5404.
+TEST_F(SessionTest, ManyDownloadsKeepWithinTheTunnelsLimitAndStopNoOtherStream) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.kilobytes_per_tunnel = 1024;
+  context.settings = settings_of(fleet);
+  std::vector<FakeEgress::Peer*> peers(100);
+  std::ranges::generate(peers, [&] { return &connect(); });
+  for (FakeEgress::Peer* peer : peers) {
+    peer->unread.resize(400'000);
+    peer->become(Socket::State::kOpen, now);
+  }
+  size_t most = 0;
+  for (int round = 0; round < 3000; ++round) {
+    exchange(1);
+    most = std::max(most, context.stats.buffered);
+  }
+  EXPECT_LE(most, 1 << 20);
+  EXPECT_LT(peers.back()->unread.size(), 100'000) << "each has used up its credit";
+
+  FakeEgress::Peer& other = connect();
+  other.unread.resize(100'000);
+  other.become(Socket::State::kOpen, now);
+  exchange(10);
+  EXPECT_EQ(other.unread.size(), 0);
+}
+
 TEST_F(SessionTest, AClientThatDoesNotReadHoldsBoundedMemory) {
   FakeEgress::Peer& peer = connect();
   peer.unread.resize(6 << 20);

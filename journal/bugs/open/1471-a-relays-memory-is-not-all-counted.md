@@ -10,6 +10,8 @@
 The four relays went from 63.0 to 69.5 MB at rest. That is 10.3%, and misses the 10% that it allows. Taps grew 0.7%, and no entry or descriptor was left.
 The growth is 1.6 MB a relay, or about 0.35 KB a handoff. It was not traced, so one run cannot tell a leak from bounded tables that fill.
 
-**Not fixed.** No fix was tried for the count. The kernel would have to be asked about each socket after each write, and it gives no event as a buffer drains.
+**Mended.** The default of 8,192 MB was eight times the machine that the sizing guide named. The limit now follows the machine and the profiles ([the decision](../../decisions/memory-of-the-machine.md)). Tests: `AdmissionTest.AndOnAMachineWithLessMemory*`, `MachineMemory.*`.
+
+**Still open.** The kernel's socket buffers have room, but are not counted. Linux keeps TCP's under 9.4% of the host, which is no bound for a small control group on a large host, or once `tcp_mem` is raised. UDP's are bounded apart, and higher. The soak was not run again.
 
 **Test.** `SessionTest.WhatTheKernelHoldsForADestinationCountsAsMemory` is expected to fail.

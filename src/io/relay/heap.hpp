@@ -18,6 +18,9 @@ void reserve_huge_pages(unsigned shards, size_t max_megabytes);
 // A shard's thread calls this before it allocates, so that its first flows too lie in the reserve.
 void start_in_huge_pages();
 
+// The bytes that the calling thread has allocated, and that are not yet freed.
+size_t held_by_this_thread();
+
 // Returns the calling thread's free memory to the system. It takes milliseconds.
 void trim_heap();
 

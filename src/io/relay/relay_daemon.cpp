@@ -8,6 +8,7 @@
 #include "config/bundle.hpp"
 #include "io/relay/heap.hpp"
 #include "io/relay/kept_word.hpp"
+#include "io/relay/memory.hpp"
 #include "io/relay/preflight.hpp"
 #include "io/relay/shard_thread.hpp"
 #include "io/relay/way_out.hpp"
@@ -93,6 +94,8 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
       }
     });
   }
+  // Only this thread loads profiles.
+  settings->fit_into(memory_for_users(machine_memory(), held_by_this_thread()));
   return settings;
 }
 
@@ -303,7 +306,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   check_priority();
   crypto::Random random = system_random();
   SourcePorts ports(random);
-  reserve_huge_pages(settings->self().shards, settings->self().max_megabytes);
+  reserve_huge_pages(settings->self().shards, settings->memory_limit() >> 20);
   std::vector<IpAddress> taps;
   std::ranges::transform(settings->fleet().taps, std::back_inserter(taps), &config::Tap::address);
   PortQueues queues(settings->self().address, taps);
@@ -328,6 +331,9 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
         report(stats, metrics);
         report_taps(published.load()->fleet(), stats, metrics);
         report(published.load()->catalogue(), metrics);
+        metrics.gauge("refract_relay_memory_limit_bytes",
+                      "max_megabytes, or what the machine allows",
+                      published.load()->memory_limit());
       },
       [&] {
         const std::optional<std::string> of_nat = nat.cause();

@@ -48,9 +48,7 @@ double part(size_t count, size_t limit) {
   return static_cast<double>(count) / static_cast<double>(limit);
 }
 
-size_t memory_limit(const Settings& settings) {
-  return settings.share(size_t{settings.self().max_megabytes} << 20);
-}
+size_t memory_limit(const Settings& settings) { return settings.share(settings.memory_limit()); }
 
 // To its source's bucket.
 Duration cost_of_tunnel(const Settings& settings) {
@@ -81,6 +79,12 @@ double Admission::flows(const Settings& settings) const {
   return part(flows_held() - of_line, settings.share(settings.self().max_flows));
 }
 
+// A flow leaves its entry behind, so with short flows the entries run out first.
+double Admission::table(const Settings& settings) const {
+  const size_t entries = stats_.entries - std::min(inherited_flows_, stats_.entries);
+  return std::max(flows(settings), part(entries, most_entries(settings)));
+}
+
 double Admission::memory(const Settings& settings, Held held) const {
   return part(held == Held::kNow ? stats_.reserved() : Stats::reserved_by_streams(firm_streams_, 0),
               memory_limit(settings));
@@ -94,7 +98,7 @@ double Admission::descriptors(const Settings& settings, Held held) const {
 // pages that fill it. The cube fits the measured curve: journal/decisions/waiting-pages.md.
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
-                  std::max({lag_.own() > kTolerableLag ? 1 : busy_ * busy_ * busy_, flows(settings),
+                  std::max({lag_.own() > kTolerableLag ? 1 : busy_ * busy_ * busy_, table(settings),
                             memory(settings), descriptors(settings),
                             part(places_taken(), settings.share(settings.self().max_tunnels))}));
 }
@@ -104,7 +108,7 @@ std::pair<double, Outcome> Admission::worst(const Settings& settings, Held held)
     return std::max(share - kAmple, 0.0) / (kShort - kAmple);
   };
   return std::max({std::pair(lag_.own() / (1.0 * kTolerableLag), Outcome::kOverloaded),
-                   std::pair(of_share(flows(settings)), Outcome::kFlowLimit),
+                   std::pair(of_share(table(settings)), Outcome::kFlowLimit),
                    std::pair(of_share(memory(settings, held)), Outcome::kMemoryLimit)});
 }
 
@@ -113,7 +117,7 @@ double Admission::pressure(const Settings& settings) const {
 }
 
 bool Admission::lacks_room(const Settings& settings) const {
-  return std::max(flows(settings), memory(settings)) > kShort || queue_ > kTolerableQueue;
+  return std::max(table(settings), memory(settings)) > kShort || queue_ > kTolerableQueue;
 }
 
 bool Admission::is_worth_leaving() const {
@@ -160,7 +164,7 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
 }
 
 std::optional<Outcome> Admission::check_large_seat(const Settings& settings) const {
-  if (flows(settings) > kFullForLargeSeats) {
+  if (table(settings) > kFullForLargeSeats) {
     return Outcome::kFlowLimit;
   }
   if (memory(settings) > kFullForLargeSeats) {
@@ -178,7 +182,7 @@ std::optional<Outcome> Admission::check_surplus(const Settings& settings,
 }
 
 std::optional<Outcome> Admission::check_shortage(const Settings& settings) const {
-  return flows(settings) > kShort ? Outcome::kFlowLimit : check_strain(settings);
+  return table(settings) > kShort ? Outcome::kFlowLimit : check_strain(settings);
 }
 
 std::optional<Outcome> Admission::check_strain(const Settings& settings) const {

@@ -49,11 +49,11 @@ class Admission {
   // Call it many times a second.
   void review(const Settings& settings, Instant now);
 
-  // From 0 to 1: the scarcest of time, flows, tunnels, memory and descriptors.
+  // From 0 to 1: the scarcest of time, flows, entries, tunnels, memory and descriptors.
   [[nodiscard]] double load(const Settings& settings) const;
-  // The worst of what fewer turns would relieve: its own lag, flows, memory, races lost in a queue,
-  // and the backplane's queue. It is 0 while there is ample room, and 1 where users begin to
-  // suffer.
+  // The worst of what fewer turns would relieve: its own lag, flows, entries, memory, races lost in
+  // a queue, and the backplane's queue. It is 0 while there is ample room, and 1 where users begin
+  // to suffer.
   [[nodiscard]] double pressure(const Settings& settings) const;
   // Whether the pressure would be over 1 with no lag.
   [[nodiscard]] bool lacks_room(const Settings& settings) const;
@@ -151,6 +151,7 @@ class Admission {
   [[nodiscard]] size_t places_taken() const { return places_held() - leaving_tunnels_; }
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
+  [[nodiscard]] double table(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings, Held held = Held::kNow) const;
   [[nodiscard]] double descriptors(const Settings& settings, Held held = Held::kNow) const;
   RateLimit& bucket_of(const IpAddress& client);

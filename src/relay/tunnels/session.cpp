@@ -36,7 +36,8 @@ tunnel::Limits limits_of(const config::Limits& limits) {
   // Streams that have ended stay in the tunnel until the client acknowledges that.
   return {.streams = size_t{2} * limits.streams_per_tunnel,
           .send_budget = bytes / 2,
-          .receive_budget = bytes / 4};
+          .receive_budget = bytes / 4,
+          .send_ceiling = bytes / 8 * 5};
 }
 
 size_t bytes_held(const tunnel::Tunnel& tunnel) {
@@ -455,6 +456,7 @@ void Session::account() {
                                 has_small_seat() ? kSmallSeatsBuffer : SIZE_MAX);
   tunnel_->set_stream_limit(most.streams);
   tunnel_->set_send_budget(std::min(most.send_budget, share));
+  tunnel_->set_send_ceiling(most.send_ceiling);
   tunnel_->set_receive_budget(std::min(most.receive_budget, share));
 }
 
