@@ -81,7 +81,7 @@ The simulator's shard takes more light flows than a real one of the same peak, s
 
 ## What lost, or was not built
 
-- **Sooner cuts** ([patch](../prototypes/turns-cut-sooner.patch)): at twice a limit, turns were cut after 1 s, and faster. The figures above include it. But it cuts too deep, and seats grow back slowly. With 16 users on 16 Mbit/s, eight seeds loaded 41 pages with it and 72 without, where 0.6.0 loaded 62. `Overload.OnAFullBackplane*` caught that, and it was removed.
+- **Sooner cuts** ([patch](../prototypes/turns-cut-sooner.patch)): at twice a limit, turns were cut after 1 s, and faster. The figures above include it. But it cuts too deep, and seats grow back slowly. With 16 users on 16 Mbit/s, eight seeds loaded 41 pages with it and 72 without, where 0.6.0 loaded 62. `Overload.OnAFullBackplane*` caught that, and it was removed. The crisis of 2,000 on seed 7 then gave 100% and 19.4 pages a second. The full size and the real shard were not run again.
 - **More patience in a turn,** four times as much: 2.53 pages a second in the simulator, against 2.51 for a slightly earlier build.
 - **To refuse a page whose wait is long** would cost no flow, but breaks the promise that none is refused for the line's length.
 - **To keep the document from the browser** until the turn would stop the page's further handshakes, but the user could not read it meanwhile.
