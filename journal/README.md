@@ -191,6 +191,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Real networks, programs and hosts](decisions/real-networks.md)
 - [The scheduler: wait against cover](decisions/scheduler.md)
 - [A browser's spare connections wait for the first](decisions/spare-dials.md)
+- [A stall's plain flows count once](decisions/stalls-at-the-client.md)
 - [The safe browser gets a desktop of its own](decisions/the-safe-browsers-desktop.md)
 - [The tunnel's thresholds and corner cases](decisions/tunnel-corner-cases.md)
 - [What changes in the tunnel for 0.6.1](decisions/tunnel-of-061.md)

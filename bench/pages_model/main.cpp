@@ -22,7 +22,7 @@ std::vector<Site> sites_of(const json& task) {
     sites.push_back({to_bytes(as_bytes(io::read_file(decoy["profile"].get<std::string>()))),
                      milliseconds(decoy["round_trip_ms"]),
                      decoy["gated"] ? Site::Route::kTapped : Site::Route::kUntapped});
-    sites.back().refused = task.value("plain_share", 0.0);
+    sites.back().refused = decoy.value("plain_share", task.value("plain_share", 0.0));
   }
   return sites;
 }
@@ -78,6 +78,7 @@ json run(const json& task) {
   scheduler.page_forecaster = &forecaster;
   World world(sites_of(task), seed, scheduler);
   trainer.watch(world);
+  world.stall = milliseconds(task.value("stall_ms", json(0)));
   world.up = {task["up_mbit_s"].get<double>() * 1e6, task["loss"]};
   world.down = {task["down_mbit_s"].get<double>() * 1e6, task["loss"]};
   world.up.repeats_take_time = world.down.repeats_take_time = true;

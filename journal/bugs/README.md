@@ -138,7 +138,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3861: a plain upload gets an error page (open)](open/3861-a-plain-upload-gets-an-error-page.md)
 - [Bug 3880: the promise check blames the station for a handshake that a router ended (open)](open/3880-a-routers-restart-ends-a-handshake.md)
 - [Bug 3960: a successor that doubts the first bytes skips IP IDs (open)](open/3960-a-doubting-successor-skips-ip-ids.md)
-- [Bug 3961: idle connections use up a user's only decoy (open)](open/3961-idle-connections-use-up-a-decoy.md)
 - [Bug 3962: decoys are heard on the live flows of a link that is taken back (open)](open/3962-a-take-back-exposes-live-flows.md)
 - [Bug 3966: in a starved lab, the promise check counts what the fault model allows (open)](open/3966-a-starved-lab-is-blamed-on-the-station.md)
 - [Bug 3967: the promise check's new users all went to the emptier relay (open)](open/3967-newcomers-all-went-to-the-emptier-relay.md)
@@ -148,7 +147,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
 - [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
-- [Bug 5507: servers give up on hellos that wait in the client (open)](open/5507-servers-give-up-on-queued-hellos.md)
 - [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
 - [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
 - [Bug 5802: with `roots` set, the survey's browser caches nothing (open)](open/5802-the-surveys-browser-caches-nothing.md)
@@ -166,7 +164,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6160: on Windows, an opened download or a shortcut goes around the proxy](open/6160-windows-opens-downloads-and-shortcuts-unprotected.md)
 - [Bug 6183: a decoy whose route begins to cross a tap is found late (open)](open/6183-a-newly-tapped-decoy-is-found-late.md)
 - [Bug 6220: on stalling machines a stream can crawl for so long that its destination gives up](open/6220-a-stream-crawls-on-stalling-machines.md)
-- [Bug 6221: when all machines stall and are far apart, streams are refused or dialled twice](open/6221-streams-are-refused-on-stalling-machines.md)
+- [Bug 6221: when all machines stall and are far apart, streams are refused or dialled twice (partly fixed)](open/6221-streams-are-refused-on-stalling-machines.md)
 - [Bug 6223: the rig of `bench stalls` can still lose a few of a tap's frames](open/6223-the-rig-can-still-lose-a-taps-frames.md)
 - [Bug 6240: a made-up address leads to several servers if its name lists others each time (partly fixed)](open/6240-a-name-that-lists-one-server-at-a-time.md)
 - [Bug 6260: a page that Chromium saved stays in the desktop's recent files](open/6260-chromiums-saved-pages-stay-in-the-recent-files.md)
@@ -914,6 +912,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3860: a plain upload was no form (fixed)](fixed/3860-a-plain-upload-was-no-form.md)
 - [Bug 3900: a damaged bundle was not asked for again (fixed)](fixed/3900-a-damaged-bundle-was-not-asked-for-again.md)
 - [Bug 3920: a flow closed instead of sending its offer](fixed/3920-a-flow-closed-instead-of-sending-its-offer.md)
+- [Bug 3961: idle connections use up a user's only decoy (fixed)](fixed/3961-idle-connections-use-up-a-decoy.md)
 - [Bug 3963: a direct site's lost reset took just over a minute (fixed)](fixed/3963-a-lost-reset-took-a-minute.md)
 - [Bug 3964: after an outage of the uplink, a destination got a reset for a FIN (fixed)](fixed/3964-a-fin-became-a-reset-after-an-outage.md)
 - [Bug 3965: a client's repeat just before a renewal ended a long flow (fixed)](fixed/3965-a-repeat-before-a-renewal-ended-a-long-flow.md)
@@ -976,6 +975,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 5502: with long-lived graceful restart, the hook never closed a dead link (fixed)](fixed/5502-stale-routes-kept-a-link-open.md)
 - [Bug 5505: with a full log pipe, the client ignored SIGTERM](fixed/5505-a-full-log-pipe-blocked-the-stop.md)
 - [Bug 5506: a download in pieces ignores the budget of ports (fixed)](fixed/5506-a-download-in-pieces-takes-all-ports.md)
+- [Bug 5507: servers give up on hellos that wait in the client (fixed)](fixed/5507-servers-give-up-on-queued-hellos.md)
 - [Bug 5600: a tag waited 5 ms on its way to the shard (fixed)](fixed/5600-a-tag-waits-for-the-kernels-tick.md)
 - [Bug 5601: a shard took its host's stalls for load](fixed/5601-a-shard-takes-stalls-for-load.md)
 - [Bug 5602: a gate that was 10 ms overdue was given up (fixed)](fixed/5602-a-stalled-gate-is-given-up.md)
@@ -1067,5 +1067,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6322: a crowded relay's refusals multiplied tunnels](fixed/6322-refused-flows-multiply-tunnels.md)
 - [Bug 6380: downloads save ports that are not scarce (fixed)](fixed/6380-downloads-save-ports-that-are-not-scarce.md)
 - [Bug 6381: a run of calls is taken for a page (fixed)](fixed/6381-a-run-of-calls-is-taken-for-a-page.md)
+- [Bug 6400: a trial that failed at once held up the next for 40 s (fixed)](fixed/6400-a-failed-trial-held-up-the-next.md)
 - [Bugs 6500 and 6501: a kept spelling came round again, and led to the old server](fixed/6500-a-kept-spelling-came-round-again.md)
 - [Bug 6502: a relay could be resumed between `roll`'s command and its restart](fixed/6502-a-resume-before-an-ordered-restart.md)

@@ -36,7 +36,7 @@ With nine decoys or fewer it uses them all.
 - **Unlisted decoys.** One that a newer bundle or catalogue leaves out is dropped at once if the listed ones that work can load a page, with room both ways. If they cannot, and it had worked or was in a bundle, it is kept until they can: a site may be listed again, and is that user's only way to hear of it. One that the bundle marks as opted out is always dropped at once. All this holds for a bundle that you give by hand too, unless you have deleted `given.bundle`. A bundle that 0.3.0 signed has no marks, so a site that has opted out counts as merely unlisted until you get one that a later version signed.
 - **Changed decoys.** One whose addresses, port or profile change still counts as having worked. A catalogue's site is visited with its old starter until the new one has come. If it had worked or was in a bundle, an address or port that it loses is kept as an unlisted decoy is, and takes turns with the listed ones: at most four of each family, each only as it was once listed.
 - **Back-off.** At most six handshakes with one decoy are under way, as in a browser. The next waits for its turn, or for a SYN that has had no answer for 4 s to be given up. After one that failed or was silent for 2.5 s, or for twice as long as the last that worked, the decoy gets one try at a time, each after
-  twice the last pause, from 0.25 s. Each flow that the station refuses doubles the time between flows, up to 3 s, and flows that are taken over bring it down again. Of a burst to one decoy only two count, if another decoy is served meanwhile.
+  twice the last pause, from 0.25 s. While the relay is crowded, or [too many flows stay plain](stalls-at-the-client.md), each that the station refuses doubles the time between flows, up to 3 s, and flows that are taken over bring it down again. Of a burst to one decoy only two count, if another decoy is served meanwhile.
   From 4 s after the last refusal it halves twice a second.
   A decoy that is often refused while another hardly ever is only rests: its failures say nothing of the station. That other must have won since the last refusal.
 

@@ -2,6 +2,8 @@
 
 Subject: The client and the tunnel
 
+[A later decision](stalls-at-the-client.md) changed how runs are counted, and the bound.
+
 **Problem.** With one link of a bundle of four untapped, 7 flows in 16 stay plain, and pages took 2.4 to 3.8 times as long in the lab. Each plain flow doubled the client's pause, could put its relay in doubt,
 and sent its decoy to rest. Those rules date from before [seats](seats.md), by which a relay says through the tunnel that it is crowded.
 

@@ -39,7 +39,7 @@ Each part ran by itself, as `./run bench promises --part PART --seed N --save FI
 |---|---|
 | 32 `long_wait` | Slow uploads (bug 314). 28 were the narrow user's. The other three users reached no decoy for uploads |
 | 3 `silent_cut` | A destination waited behind the narrow user's slow download (bug 314) |
-| 7 `silent_cut` in `lasting` | [Bug 3961](../bugs/open/3961-idle-connections-use-up-a-decoy.md), new: idle connections used up that user's one decoy |
+| 7 `silent_cut` in `lasting` | [Bug 3961](../bugs/fixed/3961-idle-connections-use-up-a-decoy.md), new: idle connections used up that user's one decoy |
 | 1 `silent_cut` in `egress` | The relay's TCP tried again 67 s after an outage (bug 3493) |
 | 1 `silent_cut` in `direct` | [Bug 3963](../bugs/fixed/3963-a-lost-reset-took-a-minute.md), new and fixed |
 | 11 `unwatched` in `routed` | [Bug 3962](../bugs/open/3962-a-take-back-exposes-live-flows.md), new: a link was taken back during their handshakes. The decoy was heard on five |

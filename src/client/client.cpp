@@ -468,7 +468,7 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
   const bool blames_station = had_chance && decoys_.is_dependable(decoy);
   // A relay that is crowded says so through the tunnel.
   if (blames_station && !session->state.is_doubted() && !session->seat.is_rationed() &&
-      decoys_.assessment().may_be_chance(decoy.id())) {
+      decoys_.assessment().may_be_chance(decoy.id(), flow.started())) {
     outcome.by_chance = true;
     Sessions::note_passed_tag(flow);
     record(flow, outcome, now);
@@ -480,8 +480,10 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
     outcome.refused = !session->state.is_doubted();
     sessions_.handle_refusal(flow, now);
   }
-  // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
-  if (!blames_station || !session->state.is_doubted()) {
+  // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's. And
+  // flows that failed together count once, against its addresses too.
+  const bool is_counted = had_chance && flow.started() < decoy.standing().last_failure;
+  if (!is_counted && (!blames_station || !session->state.is_doubted())) {
     outcome.verdict = reached_decoy(progress) ? decoy.addresses().met_no_station(flow.tried())
                                               : decoy.addresses().broke_down(flow.tried());
   }

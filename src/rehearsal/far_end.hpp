@@ -216,7 +216,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     const auto known = world_.tunnels_.find(rehomed_ ? 0 : offer.tunnel);
     const bool is_spare = world_.has_spare_flows && known != world_.tunnels_.end() &&
                           known->second->flow_count() == 0;
-    if ((site_.refused > 0 && !is_spare && world_.random_.unit() < site_.refused) ||
+    if ((site_.refused > 0 && !is_spare && world_.draw_lot() < site_.refused) ||
         (full && !(world_.relay_has_profiles && current.contains(offer.profile))) ||
         (relay_ < world_.relay_ && tagged_ < world_.away_until_) ||
         (known == world_.tunnels_.end() && ((world_.fleet_is_full && offer.tunnel == 0) ||

@@ -212,6 +212,14 @@ void World::drop_flows_from_tunnels() {
 
 uint16_t World::chosen_relay() const { return now() < left_ + kUnnoticed ? relay_ - 1 : relay_; }
 
+double World::draw_lot() {
+  if (now() >= next_lot_) {
+    lot_ = random_.unit();
+    next_lot_ = now() + stall;
+  }
+  return lot_;
+}
+
 void World::connect(SocketId socket, const Endpoint& decoy) {
   const size_t site = decoy.address.bytes.back();
   dialled += decoy.address.is_v4() ? 1 : 0;

@@ -115,6 +115,8 @@ class World : private Host {
   std::optional<uint32_t> relays_places = Session::kMostStreams;
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
+  // As on stalling machines, the flows within so long share one lot for Site::refused.
+  Duration stall{};
   // As at a relay that is short of flows, a tunnel that has none escapes Site::refused.
   bool has_spare_flows = false;
   // Otherwise `destination` confirms streams, if it likes.
@@ -184,6 +186,7 @@ class World : private Host {
   void serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay);
   void answer(tunnel::Tunnel& tunnel, const tunnel::Message& message);
   [[nodiscard]] uint16_t chosen_relay() const;
+  double draw_lot();
 
   // Other users have been dealt so many shares.
   size_t first_turn_;
@@ -204,6 +207,8 @@ class World : private Host {
   Instant offline_until_{};
   Instant fades_until_{};
   bool route_is_gone_ = false;
+  double lot_ = 0;
+  Instant next_lot_{};
   std::map<uint64_t, std::shared_ptr<tunnel::Tunnel>> tunnels_;
   // Those that a full fleet has made, only to say that another is gone.
   std::set<std::shared_ptr<tunnel::Tunnel>> surplus_;

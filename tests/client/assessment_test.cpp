@@ -40,20 +40,79 @@ class AssessmentTest : public testing::Test {
 };
 
 TEST_F(AssessmentTest, ABurstOfRefusalsAtOneDecoyDoesNotStopAnotherThatIsServed) {
-  const auto pause_after_a_burst = [&](bool is_served) {
-    const Instant started = now_ += 1min;
-    if (is_served) {
-      works(kB);
-    }
-    FlowOutcome refusal = stayed_plain(started, now_ += 200ms);
-    refusal.refused = true;
-    for (int flow = 0; flow < 12; ++flow) {
-      add(kA, refusal);
+  const auto pause_after_bursts = [&](bool is_served) {
+    now_ += 1min;
+    for (int round = 0; round < 5; ++round) {
+      const Instant started = now_;
+      if (is_served) {
+        works(kB);
+      }
+      FlowOutcome refusal = stayed_plain(started, now_ += 200ms);
+      refusal.refused = true;
+      for (int flow = 0; flow < 12; ++flow) {
+        add(kA, refusal);
+      }
     }
     return assess(log_).pause(now_) / 1ms;
   };
-  EXPECT_LT(pause_after_a_burst(true), 50);
-  EXPECT_GT(pause_after_a_burst(false), 3000);
+  EXPECT_LT(pause_after_bursts(true), 50);
+  EXPECT_GT(pause_after_bursts(false), 3000);
+}
+
+TEST_F(AssessmentTest, StallsThatTakeWholeBurstsAreChanceAndSlowNoFlow) {
+  for (int burst = 0; burst < 20; ++burst) {
+    for (int flow = 0; flow < 18; ++flow) {
+      works(kA);
+    }
+    const Instant started = now_;
+    FlowOutcome stalled = stayed_plain(started, now_ += 300ms);
+    for (int flow = 0; flow < 12; ++flow) {
+      stalled.by_chance = assess(log_).may_be_chance(kA, started);
+      stalled.refused = stalled.lost_race = !stalled.by_chance;
+      EXPECT_EQ(stalled.by_chance, burst > 0) << burst << ", " << flow;
+      add(kA, stalled);
+    }
+    EXPECT_LT(assess(log_).pause(now_) / 1ms, 5) << burst;
+  }
+}
+
+TEST_F(AssessmentTest, ThePauseEndsWithTheExcessOfPlainFlows) {
+  for (int flow = 0; flow < 30; ++flow) {
+    is_refused(kA);
+  }
+  ASSERT_GT(assess(log_).pause(now_), 3s);
+  for (int flow = 0; flow < 6; ++flow) {
+    works(kA);
+  }
+  EXPECT_LT(assess(log_).pause(now_) / 1ms, 5);
+}
+
+TEST_F(AssessmentTest, ARecordIsPoorOnlyBesideWhatThePathAllows) {
+  for (int round = 0; round < 20; ++round) {
+    is_refused(kB);
+    works(kB);
+    works(kB);
+  }
+  for (int flow = 0; flow < 4; ++flow) {
+    works(kB);
+  }
+  is_refused(kA);
+  is_refused(kA);
+  ASSERT_LT(of(kA).win_rate, Standing::kPoorRate);
+  EXPECT_TRUE(of(kA).has_another_chance);
+}
+
+TEST_F(AssessmentTest, TheFirstPlainFlowOfANewDecoyShowsLittleWhereManyStayPlain) {
+  is_plain(kB);
+  works(kA);
+  const Duration on_a_clean_path = of(kB).rests_until - now_;
+  for (int round = 0; round < 10; ++round) {
+    is_refused(kA);
+    works(kA);
+  }
+  is_plain(kC);
+  works(kA);
+  EXPECT_LT(of(kC).rests_until - now_, on_a_clean_path / 3);
 }
 
 TEST_F(AssessmentTest, APoorRecordKeepsNoDecoyOutOnceItsCauseMayBeOver) {

@@ -86,7 +86,7 @@ TEST(IdleConnections, LeaveABusyUserRoomAtTheOnlyDecoy) {
   world.run(90s);
   EXPECT_GT(user.whole, 10);
   EXPECT_EQ(user.cut, 0);
-  KNOWN_BUG(3961, { EXPECT_EQ(user.stood_for(1min), 0); });
+  EXPECT_EQ(user.stood_for(1min), 0);
 }
 
 class UploadInLine : public ClientTest {

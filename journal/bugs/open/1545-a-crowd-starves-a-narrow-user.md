@@ -30,6 +30,8 @@ Two of the later ones were uploads that stood for a minute. Lost bytes of a held
 
 **Cost.** In the model such a user has more streams refused. A better decoy is found later in a crowd.
 
+**Later.** Twelve waiting streams still starved each other for 60 to 73 s on 6 of 40 seeds of `CrowdedUser.IsRefusedWhat*`, and ten did on 4. The limit is now eight, with which none did.
+
 **What stays.** Anything over a few kilobytes takes such a user over a minute, which is [bug 314](0314-long-wait-for-an-upload.md). Most of a call's datagrams find no room.
 
 **Tests.** `CrowdedUser.IsRefusedWhat*`, `Standstill.DatagramsDoNotSpend*` and `LittleRoom.AShortMessage*`. `CrowdedUser.ItsUploads*` is expected to fail.

@@ -7,4 +7,6 @@ The same run had 6.3% of refracted flows change their flow label, against none o
 
 **Cause.** Not traced. The lab's routes are mixed, and a backplane of 8 ms loses every decoy within 4 ms, so that user may have had only decoys with little room.
 
+A stall's plain flows also doubled the client's pause and rested its decoys, which [is mended](../../decisions/stalls-at-the-client.md) and would fit. That is a guess.
+
 **Test.** None. It was seen once, and the part was not run again.

@@ -24,7 +24,6 @@ constexpr Duration kTryAgain = 30s;
 constexpr Duration kTryBlockedAgain = 2min;
 // A decoy is at fault itself if its win rate is poor while another's is clean. An idle decoy's
 // record may date from before an overload, so that takes a poorer rate.
-constexpr float kPoorRate = 0.66F;
 constexpr float kHopelessRate = 0.25F;
 constexpr uint64_t kRecentFlows = 16;
 constexpr float kCleanRate = 0.95F;
@@ -513,10 +512,10 @@ bool WorkingSet::is_dependable(const Decoy& decoy) const {
     const bool in_use = other->last_flow + kRecentFlows > decoy.last_flow;
     // No record is clean after a refusal by the station, until it has won again.
     const Standing& standing = other->standing();
-    return other->works() && standing.win_rate > kCleanRate &&
+    return other->works() && standing.win_rate - standing.chance_share > kCleanRate &&
            standing.takeovers_in_a_row >= kCleanRun &&
            standing.last_takeover > assessment_.last_refusal &&
-           decoy.standing().win_rate < (in_use ? kPoorRate : kHopelessRate);
+           decoy.standing().win_rate < (in_use ? Standing::kPoorRate : kHopelessRate);
   };
   return decoy.has_worked() && std::ranges::none_of(offered_, outdoes);
 }

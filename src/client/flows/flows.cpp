@@ -24,10 +24,12 @@ constexpr Duration kTrial = 3s;
 constexpr Duration kTrialQueue = 50ms;
 // A relay that has been silent for this long may have died.
 constexpr Duration kUnheard = 400ms;
+// A flow whose next record is further off than this is idle, and no burden on the link.
+constexpr Duration kBurdenSpan = 3200ms;
 
 // The flows to one decoy.
 struct Load {
-  ptrdiff_t open = 0;
+  ptrdiff_t active = 0;
   ptrdiff_t useful = 0;
   ptrdiff_t trials = 0;
   ptrdiff_t handshakes = 0;
@@ -42,13 +44,12 @@ struct Burden {
 };
 
 Burden burden_of(const Decoy& decoy, const LinkMeters& link) {
-  constexpr Duration kSpan = 3200ms;
   const auto strata = decoy.deck().strata();
   float up = 0;
   float down = 0;
   for (const Deck::Stratum& stratum : strata) {
-    up += total(stratum.card.forecast.up, kSpan) / link.up.rate();
-    down += total(stratum.card.forecast.down, kSpan) / link.down.rate();
+    up += total(stratum.card.forecast.up, kBurdenSpan) / link.up.rate();
+    down += total(stratum.card.forecast.down, kBurdenSpan) / link.down.rate();
   }
   return {up > down ? cover::Side::kClient : cover::Side::kServer,
           std::chrono::round<Duration>(1s * std::max(up, down) / strata.size())};
@@ -56,9 +57,18 @@ Burden burden_of(const Decoy& decoy, const LinkMeters& link) {
 
 // Flows that crowd the user's link fall behind, and then look as useless as frozen ones. Starting
 // more in their place would choke them all.
-bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
+bool crowds(const Decoy& decoy, ptrdiff_t active, const LinkMeters& link) {
   constexpr ptrdiff_t kFewFlows = 8;
-  return open >= kFewFlows && open * burden_of(decoy, link).time > 5s;
+  return active >= kFewFlows && active * burden_of(decoy, link).time > 5s;
+}
+
+// Visits that end in long idling hold their places all that time, and to close one early would be
+// unlike the site's visitors. So the last `places` are spread over the life of a visit.
+bool spares_places(const Decoy& decoy, ptrdiff_t places, Instant now) {
+  constexpr Duration kLongestGap = 5s;
+  const auto life = std::chrono::round<Duration>(1s * decoy.deck().mean_life());
+  const ptrdiff_t spared = std::min<ptrdiff_t>(life / kLongestGap, kMostFlowsToDecoy / 2);
+  return places <= 0 || (places < spared && now - life / spared < decoy.last_started);
 }
 
 }  // namespace
@@ -73,15 +83,26 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
   if (session) {
     session->note_flow(now);
   }
+  const SocketId socket = decoy->last_flow = next_socket_++;
   if (!decoy->is_counted_on()) {
     const auto [sender, time] = burden_of(*decoy, link);
-    trials_until_[sender] = std::max(trials_until_[sender], now) + time;
+    const Instant from = std::max(trials_until(sender), now);
+    std::erase_if(trials_[sender], [&](const Trial& each) { return each.until < now; });
+    trials_[sender].push_back({socket, from + time});
   }
-  const SocketId socket = decoy->last_flow = next_socket_++;
   connects_as_browser_ = station_->persona_at(*decoy).is_browser();
   flows_[socket] = std::make_unique<Flow>(socket, context_, station_, decoy, std::move(card),
                                           std::move(session), to.tunnel, tag, now);
   settle(socket);
+}
+
+// A trial that has ended takes no more of the link, however slow that had seemed.
+Instant Flows::trials_until(cover::Side sender) const {
+  Instant until = Instant::min();
+  for (const Trial& trial : trials_[sender]) {
+    until = flows_.contains(trial.socket) ? std::max(until, trial.until) : until;
+  }
+  return until;
 }
 
 // A token cannot start a new tunnel. So the first flow after a silence does without, in case the
@@ -239,26 +260,26 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     useful += in_use;
     unspent += flow->unspent();
     load.useful += in_use;
-    ++load.open;
+    load.active += flow->answer_due() < now + kBurdenSpan ? 1 : 0;
     load.handshakes += flow->in_handshake() ? 1 : 0;
     load.shaking |= flow->in_handshake() && now - flow->started() < 3 * flow->decoy().round_trip();
     load.trials += flow->undecided() && !flow->is_raced() && now - flow->started() < kTrial ? 1 : 0;
   }
   const bool is_served = relay_speaks(now);
-  const bool has_room =
-      flows_.size() < kMostFlows && useful < kMostUsefulFlows && unspent < budget_;
+  const bool has_room = flows_.size() < kMostFlows && unspent < budget_;
   Decoys decoys = has_room ? all : Decoys();
   std::erase_if(decoys, [&](const auto& decoy) {
     const Load& load = loads[decoy.get()];
-    const bool queues = !decoy->is_counted_on() &&
-                        trials_until_[burden_of(*decoy, link).sender] > now + kTrialQueue;
+    const bool queues =
+        !decoy->is_counted_on() && trials_until(burden_of(*decoy, link).sender) > now + kTrialQueue;
     // Or a run's first page would go to poorer decoys while each one's first flow is undecided.
     const bool is_hopeful =
         !decoy->is_down() && (decoy->has_worked() || (decoy->is_counted_on() && is_served));
     const ptrdiff_t most_trials = !is_hopeful ? 1 : decoy->has_worked() ? 3 : kMostHandshakes;
-    return queues || decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
+    const ptrdiff_t places = std::min(kMostFlowsToDecoy - load.useful, kMostUsefulFlows - useful);
+    return queues || decoy->rests_until() > rested || spares_places(*decoy, places, now) ||
            (load.handshakes >= kMostHandshakes && !load.shaking) ||
-           crowds(*decoy, load.open, link) || (!decoy->works() && load.trials >= most_trials);
+           crowds(*decoy, load.active, link) || (!decoy->works() && load.trials >= most_trials);
   });
   return decoys;
 }

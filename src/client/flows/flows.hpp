@@ -77,14 +77,20 @@ class Flows {
   UplinkWatch uplink;
 
  private:
+  // A visit to a decoy that is not counted on, and when the link will have carried it.
+  struct Trial {
+    SocketId socket;
+    Instant until;
+  };
+
+  [[nodiscard]] Instant trials_until(cover::Side sender) const;
   [[nodiscard]] bool died_with_others(const Flow& flow, Instant now) const;
   crypto::Tag tag_for(const IpAddress& address, Session* session, crypto::Home home, Instant now);
 
   Flow::Context context_;
   std::shared_ptr<const Station> station_;
   absl::btree_map<SocketId, std::unique_ptr<Flow>> flows_;
-  // By then the link will have carried the visits to decoys that are not counted on.
-  cover::PerSide<Instant> trials_until_;
+  cover::PerSide<std::vector<Trial>> trials_;
   SocketId next_socket_ = 1;
   bool connects_as_browser_ = false;
   Instant next_timer_ = kNever;

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <bitset>
 #include <cmath>
 
 #include "client/planning/forecast.hpp"
@@ -22,6 +21,7 @@ constexpr Duration kLongestQuiet = 10s;
 constexpr unsigned kMostRestDoublings = 9;
 constexpr unsigned kMostRestDoublingsIfUntapped = 12;
 constexpr float kLatestRace = 0.2F;
+constexpr float kLatestFlow = 0.04F;
 
 constexpr Duration kLeastPause = 3ms;
 constexpr float kMostPauseDoublings = 10.9F;
@@ -40,15 +40,10 @@ static_assert(kHold > kLeastPause * (1 << static_cast<int>(kMostPauseDoublings))
 // The share of plain flows is that of about so many flows, and begins as if so many had been taken.
 constexpr float kShareMemory = 100;
 constexpr float kTakenAtFirst = 6;
-// A run of plain flows is put down to chance if at least this share of runs would be as long.
-constexpr float kLeastChance = 0.04F;
-// A station that leaves more plain is taken to be refusing flows, whatever its relays say. So
-// replacing plain flows can little more than double its load.
-constexpr float kMostPlainShare = 0.55F;
-// That share is slow to rise, so it explains nothing from when so many of the latest flows were
-// plain, until under half of them are.
-constexpr size_t kLatestFlows = 24;
-constexpr size_t kTooManyPlain = 18;
+// Rounds of plain flows are put down to chance if at least this share of runs would be as long.
+constexpr float kLeastChance = 0.01F;
+// Replacing plain flows may little more than double a station's load.
+constexpr float kMostPlainShare = 0.52F;
 
 // This many flows in a row fail before the user is told.
 constexpr unsigned kFailuresToReport = 4;
@@ -62,6 +57,56 @@ constexpr unsigned kToOutweighByOthers = 64;
 bool is_takeover(const FlowOutcome* flow) {
   return flow != nullptr && flow->progress == Progress::kTakenOver;
 }
+
+// Flows that were under way together fail for one cause. `last` is when the latest round ended.
+bool is_new_round(const FlowOutcome& flow, Instant& last) {
+  return flow.started >= last && (last = flow.ended, true);
+}
+
+// How many more flows have stayed plain of late than kMostPlainShare allows. It tells a station
+// that refuses flows, and does not say so, from a path that loses some.
+class Excess {
+ public:
+  void add_alarm(Instant now) { add(kFalseAlarm, now); }
+  // Returns whether it counts.
+  bool add_plain(const FlowOutcome& flow) {
+    run_ = is_new_round(flow, round_ended_) ? 1 : run_ + 1;
+    last_started_ = flow.started;
+    add(run_ <= kMostOfAStall ? 1 : 0, flow.ended);
+    return run_ <= kMostOfAStall;
+  }
+  void add_takeover(const FlowOutcome& flow) {
+    if (flow.started < last_started_ + kAmid) {
+      add(std::max(run_ - kMostOfAStall, 0.0F), flow.ended);
+    }
+    run_ = 0;
+    add(-kMostPlainShare / (1 - kMostPlainShare), flow.ended);
+  }
+  [[nodiscard]] bool shows_refusal() const { return flows_ > kByChance; }
+
+ private:
+  // A stall takes all the flows that began together, so only a few of those count, unless one
+  // amid them was taken over.
+  static constexpr float kMostOfAStall = 4;
+  static constexpr Duration kAmid = 20ms;
+  static constexpr float kByChance = 9;
+  // So a few lucky takeovers do not end a refusal.
+  static constexpr float kMost = kByChance + 6;
+  // A client that has backed off starts too few flows to learn that it was only unlucky.
+  static constexpr Duration kOneFades = 10s;
+
+  void add(float flows, Instant now) {
+    const float left = flows_ - ratio(std::max(now - updated_, 0ns), kOneFades);
+    updated_ = std::max(updated_, now);
+    flows_ = std::clamp(std::max(left, 0.0F) + flows, 0.0F, kMost);
+  }
+
+  float flows_ = 0;
+  float run_ = 0;
+  Instant last_started_{};
+  Instant round_ended_{};
+  Instant updated_{};
+};
 
 // Failures in a row at one level, by their places in the log.
 class Streak {
@@ -171,19 +216,26 @@ void find_station_outages(const Entries& log, Blame& blame, Assessment& result) 
 }
 
 // One lost race says little about a decoy that has worked. One that never has is most likely on an
-// untapped route, and each try costs a whole visit.
-Duration rest_after(const FlowOutcome& flow, unsigned failures) {
+// untapped route, and each try costs a whole visit. But where many flows stay plain anyway, its
+// first few show little.
+Duration rest_after(const FlowOutcome& flow, unsigned failures, float plain_share) {
   if (flow.decoy_had_worked && failures == 1 && flow.verdict == Verdict::kNoStation) {
     return 0s;
   }
-  const unsigned doublings = flow.decoy_had_worked ? failures : 3 + 2 * failures;
   const bool is_untapped = !flow.decoy_had_worked && flow.verdict == Verdict::kNoStation;
+  if (is_untapped && plain_share > 0) {
+    constexpr float kUnlikely = 0.1F;
+    failures -=
+        std::min(failures, static_cast<unsigned>(std::log(kUnlikely) / std::log(plain_share)));
+  }
+  const unsigned doublings = flow.decoy_had_worked ? failures : 3 + 2 * failures;
   return 125ms * (1 << std::min(doublings,
                                 is_untapped ? kMostRestDoublingsIfUntapped : kMostRestDoublings));
 }
 
 // A decoy with a poor win rate is not chosen, and so could never mend it. So it gets another chance
-// once its last loss is old, or once an overload in which others lost too is over.
+// once its last loss is old, or once an overload in which others lost too is over. And it is
+// poor only beside what the path allows any decoy.
 void give_other_chances(const Entries& log, Assessment& result) {
   constexpr Duration kLossLife = 1min;
   constexpr unsigned kWinsAfterOverload = 4;
@@ -205,7 +257,10 @@ void give_other_chances(const Entries& log, Assessment& result) {
     }
   }
   for (const auto& [decoy, lost] : last_loss) {
-    result.decoys[decoy].has_another_chance = lost + kLossLife < result.last_takeover;
+    Standing& standing = result.decoys[decoy];
+    standing.has_another_chance =
+        lost + kLossLife < result.last_takeover ||
+        standing.win_rate >= Standing::kPoorRate * (1 - result.plain_share);
   }
 }
 
@@ -213,6 +268,7 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
   // When each last changed. Flows that began before then were under way together.
   struct Counted {
     Instant race = Instant::min();
+    Instant chance = Instant::min();
     Instant plain = Instant::min();
     Instant handshake = Instant::min();
   };
@@ -224,12 +280,14 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
     }
     Standing& standing = result.decoys[flow->decoy];
     Counted& counted = all_counted[flow->decoy];
-    const auto is_new = [&](Instant& last) {
-      return flow->started >= last && (last = flow->ended, true);
-    };
-    standing.plain_by_chance += flow->by_chance ? 1 : 0;
+    const auto is_new = [&](Instant& last) { return is_new_round(*flow, last); };
+    standing.rounds_by_chance += flow->by_chance && is_new(counted.chance) ? 1 : 0;
     if ((is_takeover(flow) || flow->lost_race) && is_new(counted.race)) {
       standing.win_rate += kLatestRace * ((flow->lost_race ? 0.0F : 1.0F) - standing.win_rate);
+    }
+    if (is_takeover(flow) || flow->by_chance) {
+      standing.chance_share +=
+          kLatestFlow * ((flow->by_chance ? 1.0F : 0.0F) - standing.chance_share);
     }
     if (flow->progress == Progress::kNotTakenOver) {
       standing.takeovers_in_a_row = 0;
@@ -237,6 +295,7 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
     const bool is_down = flow->verdict == Verdict::kDown;
     if (is_takeover(flow)) {
       standing = {.win_rate = standing.win_rate,
+                  .chance_share = standing.chance_share,
                   .last_takeover = flow->ended,
                   .takeovers_in_a_row = standing.takeovers_in_a_row + 1};
       result.last_takeover = flow->ended;
@@ -244,8 +303,8 @@ void rate_decoys(const Entries& log, const Blame& blame, Assessment& result) {
       const unsigned failures = ++(is_down ? standing.failed_handshakes : standing.plain_flows);
       standing.is_provisional |= blame.is_provisional[place];
       standing.last_failure = flow->ended;
-      standing.rests_until =
-          std::max(standing.rests_until, flow->ended + rest_after(*flow, failures));
+      standing.rests_until = std::max(
+          standing.rests_until, flow->ended + rest_after(*flow, failures, result.plain_share));
     }
   }
 }
@@ -256,8 +315,6 @@ void find_plain_share(const Entries& log, Assessment& result) {
   float taken = kTakenAtFirst;
   float plain = 0;
   absl::flat_hash_map<DecoyId, float> runs;
-  std::bitset<kLatestFlows> latest;
-  bool is_outrun = false;
   for (const OutcomeLog::Entry& entry : log) {
     const auto* flow = std::get_if<FlowOutcome>(&entry);
     if (is_takeover(flow)) {
@@ -265,17 +322,13 @@ void find_plain_share(const Entries& log, Assessment& result) {
       const float kept = std::exp(-(run + 1) / kShareMemory);
       plain = kept * plain + run;
       taken = kept * taken + 1;
-      result.plain_in_a_row = 0;
-      latest <<= 1;
+      result.plain_rounds = 0;
     } else if (flow != nullptr && (flow->refused || flow->by_chance)) {
       runs[flow->decoy] += flow->was_crowded ? 0 : 1;
-      ++result.plain_in_a_row;
-      (latest <<= 1).set(0);
+      result.plain_rounds += is_new_round(*flow, result.round_ended) ? 1 : 0;
     }
-    is_outrun = latest.count() >= (is_outrun ? kLatestFlows / 2 : kTooManyPlain);
   }
-  const float share = plain / (plain + taken);
-  result.plain_share = share <= kMostPlainShare && !is_outrun ? share : 0;
+  result.plain_share = result.is_refusing ? 0 : std::min(plain / (plain + taken), kMostPlainShare);
 }
 
 float doublings_at(const Assessment& result, Instant now) {
@@ -295,6 +348,9 @@ void set_pace(const Entries& log, Assessment& result) {
   absl::flat_hash_map<DecoyId, Together> refused_together;
   // Of decoys that have not been refused since.
   absl::flat_hash_map<DecoyId, Instant> last_served;
+  Excess excess;
+  // At the last refusal.
+  bool was_crowded = false;
   const auto refuse = [&](float flows, Instant at) {
     result.doublings = std::min(doublings_at(result, at) + flows, kMostPauseDoublings);
     result.held = at;
@@ -303,23 +359,32 @@ void set_pace(const Entries& log, Assessment& result) {
   for (const OutcomeLog::Entry& entry : log) {
     const auto* flow = std::get_if<FlowOutcome>(&entry);
     if (const auto* alarm = std::get_if<FalseAlarm>(&entry)) {
+      excess.add_alarm(alarm->at);
       refuse(kFalseAlarm, alarm->at);
-    } else if (flow != nullptr && (flow->refused || (flow->lost_race && flow->was_crowded))) {
+    } else if (flow != nullptr &&
+               (flow->refused || flow->by_chance || (flow->lost_race && flow->was_crowded))) {
       // A relay that says it is crowded is the likelier cause, whatever the decoy's record.
       Together& together = refused_together[flow->decoy];
       together = flow->started < together.known ? together : Together{flow->ended};
       last_served.erase(flow->decoy);
       const bool is_alone = std::ranges::any_of(
           last_served, [&](const auto& other) { return other.second > flow->started; });
-      refuse(++together.flows > kMostTogether && is_alone ? 0 : 1, flow->ended);
-      result.last_refusal = flow->ended;
+      const float flows = ++together.flows > kMostTogether && is_alone ? 0 : 1;
+      const bool counts = flows > 0 && excess.add_plain(*flow);
+      was_crowded = flow->was_crowded;
+      if (was_crowded || excess.shows_refusal()) {
+        refuse(was_crowded || counts ? flows : 0, flow->ended);
+      }
+      result.last_refusal = flow->by_chance ? result.last_refusal : flow->ended;
     } else if (flow != nullptr && flow->lost_race && flow->decoy != last_loser) {
       // Each may seem at fault beside a lucky third, but while several lose the refusals go on.
       result.doublings = doublings_at(result, flow->ended);
       result.held = flow->ended;
     } else if (is_takeover(flow)) {
       last_served[flow->decoy] = flow->ended;
-      const float relief = std::min(kRelief * static_cast<float>(++takeovers), 1.0F);
+      excess.add_takeover(*flow);
+      const bool is_over = !was_crowded && !excess.shows_refusal();
+      const float relief = is_over ? 1 : std::min(kRelief * static_cast<float>(++takeovers), 1.0F);
       result.doublings -= relief * doublings_at(result, flow->ended);
     }
     if (flow != nullptr && flow->lost_race) {
@@ -329,6 +394,7 @@ void set_pace(const Entries& log, Assessment& result) {
       result.patience = std::max(Assessment::kLeastPatience, 2 * flow->longest_wait);
     }
   }
+  result.is_refusing = excess.shows_refusal();
 }
 
 // How far flows get, among failures of which many may be those of blocked decoys.
@@ -413,9 +479,10 @@ Standing Assessment::standing_of(DecoyId decoy) const {
   return found == decoys.end() ? Standing() : found->second;
 }
 
-bool Assessment::may_be_chance(DecoyId decoy) const {
-  const unsigned run = std::max(plain_in_a_row, standing_of(decoy).plain_by_chance) + 1;
-  return std::pow(plain_share, static_cast<float>(run)) >= kLeastChance;
+bool Assessment::may_be_chance(DecoyId decoy, Instant started) const {
+  const unsigned before = std::max(plain_rounds, standing_of(decoy).rounds_by_chance);
+  const unsigned rounds = before > 0 && started < round_ended ? before : before + 1;
+  return std::pow(plain_share, static_cast<float>(rounds)) >= kLeastChance;
 }
 
 Duration Assessment::pause(Instant now) const {
@@ -428,10 +495,10 @@ Assessment assess(const OutcomeLog& log) {
   Blame blame{std::vector<bool>(entries.size()), std::vector<bool>(entries.size())};
   find_network_outages(entries, blame, result);
   find_station_outages(entries, blame, result);
+  set_pace(entries, result);
+  find_plain_share(entries, result);
   rate_decoys(entries, blame, result);
   give_other_chances(entries, result);
-  find_plain_share(entries, result);
-  set_pace(entries, result);
   find_reach(entries, blame, result);
   return result;
 }

@@ -32,11 +32,15 @@ struct Standing {
 
   // Of its latest flows. One that lies near its gate often answers before a relay can claim.
   float win_rate = 1;
-  // The cause of its losses may be over, so that rate must not keep it from being chosen.
+  static constexpr float kPoorRate = 0.66F;
+  // That leaves out this share of them, which stayed plain by chance.
+  float chance_share = 0;
+  // The cause of its losses may be over, or not its own, so that rate must not keep it from being
+  // chosen.
   bool has_another_chance = false;
   Instant last_takeover = Instant::min();
-  // Since then.
-  unsigned plain_by_chance = 0;
+  // Since then, and counted likewise.
+  unsigned rounds_by_chance = 0;
   // Since it last answered a flow itself, whoever was to blame.
   unsigned takeovers_in_a_row = kNeverPlain;
   static constexpr unsigned kNeverPlain = OutcomeLog::kMostEntries;
@@ -56,11 +60,14 @@ struct Assessment {
   Instant last_refusal = Instant::min();
 
   // Of tunnels' latest flows, while their relays were heard and had room. Some paths leave a steady
-  // share plain, as a bundle of links does of which one has no tap. It is 0 if that would be most
-  // of them.
+  // share plain, as stalling machines do, or a bundle of links of which one has no tap. It is 0
+  // while the station is refusing.
   float plain_share = 0;
-  // Since the last takeover.
-  unsigned plain_in_a_row = 0;
+  // Since the last takeover. Flows that were under way together count once.
+  unsigned plain_rounds = 0;
+  Instant round_ended = Instant::min();
+  // More flows stay plain than any such share may explain.
+  bool is_refusing = false;
 
   // No decoy has been heard since a handshake failed.
   bool awaits_answer = false;
@@ -79,13 +86,13 @@ struct Assessment {
   Instant held{};
 
   [[nodiscard]] Standing standing_of(DecoyId decoy) const;
-  // Whether plain_share would explain one more plain flow to that decoy. Such a flow says nothing
-  // of the decoy, of its relay's life, or of the station's load.
-  [[nodiscard]] bool may_be_chance(DecoyId decoy) const;
+  // Whether plain_share would explain one more plain flow to that decoy, begun at `started`. Such a
+  // flow says nothing of the decoy or of its relay's life.
+  [[nodiscard]] bool may_be_chance(DecoyId decoy, Instant started) const;
   // The least time between flows. A station that refuses flows is short of something, and each one
-  // that is replaced adds to its load. So each refusal beyond chance doubles the pause, until the
-  // client starts fewer flows than a user who is served does. Takeovers bring it down again, and it
-  // does not outlast the refusals.
+  // that is replaced adds to its load. So while its relay is crowded or is_refusing holds, each
+  // plain flow doubles the pause, until the client starts fewer flows than a user who is served
+  // does. Takeovers bring it down again, and it does not outlast the refusals.
   [[nodiscard]] Duration pause(Instant now) const;
   // That pause leaves a tunnel few flows.
   [[nodiscard]] bool backs_off(Instant now) const { return pause(now) >= 100ms; }

@@ -17,8 +17,6 @@ constexpr float kOwnSize = 0.4F;
 constexpr float kDebtCredit = 0.5F;
 // The chance that a decoy works, if its last flow did not.
 constexpr float kHope = 0.7F;
-// Below this, its own record is the better guess.
-constexpr float kPoorWinRate = 0.66F;
 
 // The bytes a second that a backlog gets at any price, over this long.
 constexpr float kLeastRate = 16e3;
@@ -32,7 +30,7 @@ constexpr float kCallWait = 0.06F;
 
 float chance_of_takeover(const Decoy& decoy) {
   const Standing& standing = decoy.standing();
-  const bool is_poor = standing.win_rate < kPoorWinRate && !standing.has_another_chance;
+  const bool is_poor = standing.win_rate < Standing::kPoorRate && !standing.has_another_chance;
   return is_poor ? standing.win_rate : decoy.works() ? 1 : kHope;
 }
 

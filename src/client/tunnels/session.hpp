@@ -8,6 +8,7 @@
 #include "client/planning/call.hpp"
 #include "client/planning/demand.hpp"
 #include "client/planning/upload_meter.hpp"
+#include "client/tunnels/hello_window.hpp"
 #include "client/tunnels/seat.hpp"
 #include "client/tunnels/session_state.hpp"
 #include "crypto/tag.hpp"
@@ -95,6 +96,7 @@ class Session {
 
   // Kept by Streams.
   absl::btree_map<tunnel::StreamId, StreamId> streams;
+  HelloWindow hellos;
   // The last kWantPlaces.
   struct {
     Instant sent = Instant::min();

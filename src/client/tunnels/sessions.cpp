@@ -108,9 +108,11 @@ void Sessions::review(Instant now) {
   }
   for (const auto& session : sessions_) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
-      streams_.ask_elsewhere(*session, now);
+      // If its own relay has answered anew, the next probe gets through or learns of a restart.
+      const bool is_another = session->home() != preferred->home();
+      streams_.ask_elsewhere(*session, is_another, now);
       // Sites have seen the other relay by now, and one flow that gets through is no cure.
-      if (session->home() != preferred->home() && preferred->tunnel->has_confirmed_stream()) {
+      if (is_another && preferred->tunnel->has_confirmed_stream()) {
         session->state.drain();
       }
     }

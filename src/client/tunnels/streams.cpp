@@ -73,6 +73,7 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   stream.patient = true;
   session->note_stream(now);
   session->streams[within] = id;
+  session->hellos.dialled(within);
   if (stream.destination.is_association()) {
     session->calls.expect_answer(now);
   } else {
@@ -83,8 +84,26 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
 // In scarce room, the streams that a tunnel confirms could starve each other. So further ones wait,
 // and may be refused, until it has got round to those that it has.
 bool Streams::is_behind(const Session& session) const {
-  constexpr size_t kMostUnsent = 12;
+  constexpr size_t kMostUnsent = 8;
   return room_is_scarce_ && session.tunnel->short_streams_waiting() >= kMostUnsent;
+}
+
+// One whose destination is slow to accept, or whose program says nothing, holds up no other.
+bool Streams::owes_hello(const Session& session, tunnel::StreamId within, Instant now) const {
+  constexpr Duration kSlowDial = 2s;
+  constexpr uint64_t kLongestHello = 4000;
+  const auto found = session.streams.find(within);
+  if (found == session.streams.end()) {
+    return false;
+  }
+  const Stream& stream = streams_.at(found->second);
+  const tunnel::Tunnel& tunnel = *session.tunnel;
+  if (stream.was_answered || stream.failure || tunnel.carried(within) > kLongestHello) {
+    return false;
+  }
+  const bool may_soon_write = stream.ready ? stream.is_spare || now < stream.offered + kReaction
+                                           : now < stream.dialled + kSlowDial;
+  return tunnel.unacknowledged(within) > 0 || (may_soon_write && !tunnel.has_written(within));
 }
 
 // A chat needs a connection or two. A page's wait here, where they take none of the relay's time or
@@ -114,6 +133,9 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
 }
 
 void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
+  if (session) {
+    session->hellos.review([&](auto within) { return owes_hello(*session, within, now); }, now);
+  }
   if (session && session->seat.is_small() && !waiting_.empty()) {
     return place_on_small_seat(session, now);
   }
@@ -130,7 +152,7 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
         }
         return;
       }
-      if (is_behind(*session)) {
+      if (is_behind(*session) || session->hellos.is_full(now)) {
         return prolong_waiting();
       }
       dial(waiting_.front(), session, now);
@@ -184,6 +206,7 @@ void Streams::fail_unanswered(Instant now) {
 void Streams::release_spares(Instant now) {
   for (const StreamId id : spares_.take_due(now)) {
     if (streams_.contains(id)) {
+      streams_.at(id).offered = now;
       release(id);
     }
   }
@@ -221,7 +244,7 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
 //
 // A web server gets a second dial, as it does from browsers. No byte is sent twice, since none is
 // sent before the confirmation. The first dial stays, and one that is known of gets some time.
-void Streams::ask_elsewhere(const Session& session, Instant now) {
+void Streams::ask_elsewhere(const Session& session, bool may_dial_again, Instant now) {
   for (const auto& [within, id] : absl::btree_map<tunnel::StreamId, StreamId>(session.streams)) {
     const Stream& stream = streams_.at(id);
     if (stream.ready || stream.refusal) {
@@ -229,7 +252,7 @@ void Streams::ask_elsewhere(const Session& session, Instant now) {
     }
     const bool is_dialling =
         session.tunnel->unacknowledged(within) == 0 && now < stream.opened + kLongestWait;
-    if (!takes_second_dial(stream.destination)) {
+    if (!may_dial_again || !takes_second_dial(stream.destination)) {
       if (session.tunnel->withhold(within)) {
         go_on_without(id, session);
       }
@@ -519,6 +542,7 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
     stop_waiting(id);
     hang_up(id, [&](const Session& each) { return &each != &session; }, tunnel::Ending::kReset);
     stream.ready = true;
+    stream.offered = now;
     stream.is_spare = !stream.destination.is_association() && spares_.holds(id, stream.site, now);
     if (!stream.is_spare) {
       events_.push_back({Event::Kind::kReady, id});

@@ -61,7 +61,7 @@ class Streams {
   // Asks its relay once for each stream that has found it full, and says when fewer wait.
   void ask_for_places(Session& session, bool takes_streams, Instant now) const;
   // Has that tunnel's streams that are not yet ready wait for another, where that does no harm.
-  void ask_elsewhere(const Session& session, Instant now);
+  void ask_elsewhere(const Session& session, bool may_dial_again, Instant now);
   // The streams that wait do so for a relay that may yet be heard again.
   void prolong_waiting();
   // The station is crowded, and the decoys that work have little room upward.
@@ -115,6 +115,8 @@ class Streams {
     std::string site;
     Instant opened;
     Instant dialled{};
+    // When its program was told that it is ready.
+    Instant offered{};
     // At most one in each tunnel, and exactly one once it is ready.
     std::vector<Dial> dials;
     // A relay's answer. It stands once no dial is left that could yet succeed.
@@ -164,6 +166,7 @@ class Streams {
   void guess_purpose_of_newest(Instant now);
   void review_purpose(Stream& stream, Instant now);
   [[nodiscard]] bool is_behind(const Session& session) const;
+  [[nodiscard]] bool owes_hello(const Session& session, tunnel::StreamId within, Instant now) const;
   void place_on_small_seat(const std::shared_ptr<Session>& session, Instant now);
   void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
   void go_on_without(StreamId id, const Session& session);
