@@ -77,7 +77,7 @@ def test_a_calm_fleet_carries_the_pages_that_are_offered() -> None:
 def test_stalls_leave_flows_plain_and_each_page_says_what_it_waited_for() -> None:
     decoys = sorted(ROOT.glob("tests/operator/released/0.3.0/station/profiles/*.profile"))
     calm, stalled = (simulated.summed_up("", 1, simulated.simulate(1, 1, decoys, stalls))
-                     for stalls in (None, Stalls()))
+                     for stalls in (None, Stalls(ms=200)))
     assert calm.plain_percent < 5 < stalled.plain_percent
     for page in (*calm.pages, *stalled.pages):
         assert sum(page.waits.values()) == pytest.approx(page.seconds, abs=0.011)
