@@ -145,7 +145,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3970: two benchmarks gave worse figures than earlier releases had (open)](open/3970-two-benchmarks-got-worse.md)
 - [Bug 4000: a new user with one heavy decoy spends the search's budget on a full station (open)](open/4000-a-heavy-decoy-spends-the-search.md)
 - [Bug 4001: a download through Tor takes five to seven times as long as directly (open)](open/4001-a-download-through-tor-is-slow.md)
-- [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (open)](open/4011-uploads-take-more-wire.md)
 - [Bug 5202: the client stops trying after 10 s, and its state stays false (open)](open/5202-the-client-stops-trying.md)
 - [Bug 5800: nearly every surveyed visit opens with the site's cookie (open)](open/5800-every-surveyed-visit-has-the-cookie.md)
 - [Bug 5801: visits that are drawn from a survey are page loads that no browser makes (open)](open/5801-drawn-visits-fetch-objects-twice.md)
@@ -921,6 +920,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 3981: one route group's full link did not make a shard ration](fixed/3981-one-groups-queue-is-hidden.md)
 - [Bug 3990: `status` asked about NATs in the middle of an upgrade](fixed/3990-status-asked-about-nats-too-soon.md)
 - [Bug 4010: `lab-web`'s slowest pages take a fifth longer than with 5b999a08 (fixed)](fixed/4010-slowest-pages-got-slower.md)
+- [Bug 4011: an upload takes about a tenth more wire than with 5b999a08 (fixed)](fixed/4011-uploads-take-more-wire.md)
 - [Bug 5000: a program closed in a dead uplink, and its site never got the FIN (fixed)](fixed/5000-a-fin-is-lost-in-a-dead-uplink.md)
 - [Bug 5001: a relay with no route lost streams after two minutes, not 15 (fixed)](fixed/5001-a-relay-with-no-route-loses-streams-early.md)
 - [Bug 5002: an upload was cut if a site that had half-closed paused for 15 minutes (fixed)](fixed/5002-an-upload-is-cut-behind-a-shut-window.md)

@@ -44,7 +44,7 @@ Transfers waste otherwise. An upload of 10 MB took 20 visits to `app`, which cos
 | The main number | Over many seeds nothing: 1.978 against 1.992 on 800 first pages, at the same median. But 0.6.0 spends more on short paths and less on long ones. With round trips of 40 to 60 ms it takes 5 to 8% more wire for 6% less wait, and from 80 ms on 1 to 5% less. A seed draws the decoys' distances for all its users, so near decoys would give the 2.02. That seed was not replayed |
 | Mixed routes | Users without `app` pay 11% more for 3% less wait, and those without `news` 18% more for 11% less. The others are unchanged. The forecast has no sign for either lack |
 | The lossy backplane | Not the loss: [a run of calls was taken for a page](../bugs/fixed/6381-a-run-of-calls-is-taken-for-a-page.md) |
-| Uploads | The model shows no difference between the versions, but [one waste in both](../bugs/open/4011-uploads-take-more-wire.md) |
+| Uploads | The model shows no difference between the versions, but [one waste in both](../bugs/fixed/4011-uploads-take-more-wire.md) |
 | Downloads | [They saved ports that were not scarce](../bugs/fixed/6380-downloads-save-ports-that-are-not-scarce.md) |
 | The slowest pages | [They waited for second scenes again and again](../bugs/fixed/4010-slowest-pages-got-slower.md) |
 
@@ -60,8 +60,6 @@ Transfers waste otherwise. An upload of 10 MB took 20 visits to `app`, which cos
 | A slow page's large backlog counts as a transfer's | 100 pages of over 4.5 MB | 1.349; 1.358 | 8.8; 8.1 s |
 
 ## Result
-
-*After* includes the rule for uploads, which is not in the client yet.
 
 The model, on seeds that nothing was tuned to. Each cell is wire bytes for each useful one, and seconds.
 

@@ -98,7 +98,7 @@ The median is equal on one machine, and 4 to 7% longer on the other. The slowest
 | | Now | 25.4, 24.0, 31.8 | 1.34, 1.34, 1.32 | 3.8, 3.9, 4.3 | **1.86**, 1.67, **1.81** |
 
 Directly the users had 15 to 24 down, which lossy links hold back, and 4 to 10 up. Three cores are too few for eight downloads at once, so the EPYC's rates are low for both.
-Rates do not differ beyond noise. Uploads take more wire in five pairs of six: [bug 4011](../bugs/open/4011-uploads-take-more-wire.md).
+Rates do not differ beyond noise. Uploads take more wire in five pairs of six: [bug 4011](../bugs/fixed/4011-uploads-take-more-wire.md).
 **The first version gave no figure:** none of its six runs ended within the 220 to 260 s allowed. [An earlier comparison](first-version.md) has its transfers.
 
 ## Chat

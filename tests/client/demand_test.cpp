@@ -225,6 +225,16 @@ TEST_F(DemandTest, ManyStreamsInARowToOneHostAreNoPage) {
   EXPECT_TRUE(as_page());
 }
 
+TEST_F(DemandTest, TheLastKilobytesOfAnUploadsWindowAreNotWorthVisitsOfTheirOwn) {
+  open();
+  model_.wrote(kHost, 1'000'000, false, tunnel_, now_);
+  Demand demand = predict();
+  demand.up = 1e6;
+  const float of_all = cost_of_waiting(demand);
+  demand.up = 20e3;
+  EXPECT_LT(cost_of_waiting(demand), of_all / 5);
+}
+
 TEST_F(DemandTest, ASlowPagesLargeBacklogCountsAsATransfersDoes) {
   for (int count = 0; count < 4; ++count) {
     open();

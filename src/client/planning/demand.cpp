@@ -80,7 +80,11 @@ constexpr float kLongDownload = 20e6;
 constexpr float kLaterShare = 0.08F;
 constexpr Guess kMoreUp{1, 0.74F, 6.5F};
 constexpr float kDownloadExchanges = 0.4F;
-constexpr float kUploadExchanges = 0.12F;
+// An upload is over with its last byte, so only its length counts. Were a short queue to count as a
+// request's does, light visits would be bought for every gap between the large ones. They are
+// needed only to hear the destination's window move.
+constexpr Worth::Queueing kUploadWorth{0.16F, 770, 2.1F};
+constexpr float kUploadExchanges = 0.5F;
 // The upward meter is slow, and has seen only light traffic when an upload begins.
 constexpr float kUploadExcess = 1.5F;
 
@@ -396,6 +400,7 @@ void DemandModel::expect_bulk(Demand& demand, const Setting& setting, Instant no
   Forecast guessed;
   if (upward) {
     demand.link_up *= kUploadExcess;
+    demand.worth.up = kUploadWorth;
     spread(guessed.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
   } else {
     demand.is_download = has_downloaded;
