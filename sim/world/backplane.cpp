@@ -27,13 +27,19 @@ void check_will(Judge& judge, const backplane::Message& message) {
   }
 }
 
-void note_reset(Judge& judge, const backplane::Message& message, Instant now) {
+void note_end(Judge& judge, const backplane::Message& message, Instant now) {
   const auto segment = message.header.kind == Kind::kEmit
                            ? tcp::parse_segment(message.body, tcp::Checksums::kIgnore)
                            : std::nullopt;
   Connection* connection =
-      segment && segment->has(tcp::kRst) ? judge.find(*segment, false) : nullptr;
-  if (connection != nullptr && connection->epoch == epoch_of_emit(judge, message)) {
+      segment && segment->has(tcp::kRst | tcp::kFin) ? judge.find(*segment, false) : nullptr;
+  if (connection == nullptr) {
+    return;
+  }
+  const uint32_t epoch = epoch_of_emit(judge, message);
+  if (segment->has(tcp::kFin)) {
+    connection->owner_sent_fin |= connection->epoch == (epoch & ~backplane::kPlayedLoss);
+  } else if (connection->epoch == epoch) {
     connection->relay_reset = std::min(connection->relay_reset, now);
     connection->aborted |= segment->has(tcp::kAck);
   }
@@ -146,7 +152,7 @@ void Node::flush() {
 void Backplane::note_sent(const backplane::Message& message) {
   world_.faults->notice(message);
   check_will(world_.judge, message);
-  note_reset(world_.judge, message, world_.now());
+  note_end(world_.judge, message, world_.now());
   note_owner(world_.judge, message);
   note_release(world_.judge, message);
   if (message.header.kind == Kind::kClaim) {

@@ -32,6 +32,11 @@ bool lost_its_last_tries(const Connection& connection) {
          connection.losses >= std::max(connection.tries, 1U);
 }
 
+// A request that comes after an early close draws that.
+bool is_closed_sockets_reset(const Connection& connection, uint32_t epoch) {
+  return connection.may_close_early && connection.owner_sent_fin && epoch == connection.epoch;
+}
+
 bool may_have_lost_its_reset(const Connection& connection) {
   return connection.relay_reset != kNever &&
          (connection.losses > 0 || connection.outage_to >= connection.relay_reset);
@@ -287,7 +292,7 @@ void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uin
     flaw("P1 the relay's first packet left a gap", connection);
   }
   if (segment.flags == tcp::kRst && !connection.aborted && !died_with_cause(connection) &&
-      !connection.left_by_client && !(connection.may_close_early && epoch != kTapItself)) {
+      !connection.left_by_client && !is_closed_sockets_reset(connection, epoch)) {
     violation_once("P2 a flow was reset as if its server had rebooted, with no cause", connection);
   }
   if (epoch == kTapItself && connection.handed_off != kNever && segment.flags == tcp::kRst) {
@@ -368,7 +373,7 @@ void Judge::left(Connection& connection, bool while_reading) {
   if (connection.handed_off == kNever || connection.struck) {
     return;
   }
-  if (while_reading && !connection.may_close_early) {
+  if (while_reading && !(connection.may_close_early && connection.client_saw_close)) {
     violation("P2 the client refused a record", connection);
   } else if (timeline_.now() - connection.last_read <= kStall) {
     return;

@@ -134,10 +134,11 @@ struct Connection {
   Instant relay_reset = kNever;
   // That reset was a socket's abort.
   bool aborted = false;
-  // It was open when the carrier took a link back, so its owner may close in
-  // mid-visit. Its client then leaves at a record, and a late request draws the closed socket's
-  // RST.
+  // It was open when the carrier took a link back, so its owner may close in mid-visit.
   bool may_close_early = false;
+  // Its owner has sent a FIN, and its client has accepted a close.
+  bool owner_sent_fin = false;
+  bool client_saw_close = false;
   // The client program got the decoy's real answer.
   bool served = false;
   bool released = false;
@@ -208,8 +209,8 @@ class Judge {
   // A tap has got the winner's notice or packet.
   void grant_used(Connection& connection);
   void gate_lost_memory(Connection& connection);
-  // If no tap has heard it used, the flow is held to P4 from now on, and nobody may speak on it.
   void link_taken_back();
+  // If no tap has heard it used, the flow is held to P4 from now on, and nobody may speak on it.
   void grant_taken_back(Connection& connection);
   // Its owner or its gate is cut off until then.
   void cut_off(Connection& connection, Instant until);

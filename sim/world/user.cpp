@@ -213,6 +213,7 @@ void User::close(client::SocketId id, bool reset, const client::FlowReport& repo
   if (const auto flow = flows_.extract(id)) {
     Port& port = *flow.mapped();
     port.connection->served = report.outcome == client::Outcome::kFallback;
+    port.connection->client_saw_close = report.was_closed;
     world_.judge.left(*port.connection, reading_ == id);
     reset ? port.socket->reset() : port.socket->close();
   }

@@ -55,6 +55,8 @@ struct FlowReport {
   // The seed of its visit, and the id of the profile that draws it.
   uint64_t visit = 0;
   uint32_t profile = 0;
+  // The client was told of the server's close, by a sound close_notify or by its socket.
+  bool was_closed = false;
 };
 
 // What the client asks of the machine that it runs on. None of these may call back into it.

@@ -81,6 +81,35 @@ TEST_F(Outages, AResetAfterASilenceThatNothingExplainsIsAViolation) {
   EXPECT_THAT(report.violations, SizeIs(1));
 }
 
+TEST_F(Outages, ATakeBackExcusesOnlyAClientThatLeavesAtItsOwnersClose) {
+  const auto is_excused = [&](bool saw_close) {
+    report = {};
+    flow.client_saw_close = saw_close;
+    judge.left(flow, true);
+    return report.violations.empty();
+  };
+  EXPECT_FALSE(is_excused(true));
+  judge.link_taken_back();
+  EXPECT_FALSE(is_excused(false));
+  EXPECT_TRUE(is_excused(true));
+}
+
+TEST_F(Outages, AndOnlyTheResetsOfThatClosedSocket) {
+  const auto is_excused = [&](uint32_t epoch) {
+    report = {};
+    flow.violations = {};
+    tcp::Segment segment;
+    segment.flags = tcp::kRst;
+    judge.relay_heard(flow, segment, epoch);
+    return report.violations.empty();
+  };
+  judge.link_taken_back();
+  EXPECT_FALSE(is_excused(1));
+  flow.owner_sent_fin = true;
+  EXPECT_TRUE(is_excused(1));
+  EXPECT_FALSE(is_excused(kTapItself));
+}
+
 TEST_F(Outages, AFlowMayDieWithItsGatesLinkAfterItsClientsWasDark) {
   try_in_the_dark({350ms, 700ms, 1400ms, 2800ms, 5600ms});
   wait(4s);

@@ -258,18 +258,14 @@ TEST(Warden, CountsEachTakeBackOnceHoweverBriefOrLong) {
 }
 
 // The decoys' packets that clients get, once all routes cross a link that was taken back.
-uint64_t heard_after_a_take_back(bool tap_is_reached, Plant plant = Plant::kNone,
-                                 uint64_t seed = 1) {
+uint64_t heard_after_a_take_back(Duration until_tap_is_reached, Plant plant = Plant::kNone) {
   Scenario scenario = Stage::with(plant);
-  scenario.seed = seed;
   scenario.sockets = true;
   Stage stage(scenario);
   stage.lose_tap();
   stage.wait(4s);
   stage.strike(kTakeBack);
-  if (tap_is_reached) {
-    stage.heal();
-  }
+  stage.world.timeline.after(until_tap_is_reached, [&] { stage.heal(); });
   EXPECT_TRUE(stage.within(2s, [&] { return stage.world.network->may_route(0, 0); }));
   stage.world.network->reroute_all({{0}, {0}});
   stage.wait(3s);
@@ -277,23 +273,19 @@ uint64_t heard_after_a_take_back(bool tap_is_reached, Plant plant = Plant::kNone
   return stage.count("counted apart: untapped-route, decoys' packets");
 }
 
-// An impatient hook is only a moment ahead of the recall, and a packet meets that moment in about
-// one run of four. The real hook must pass that run too.
+// An impatient hook is only a moment ahead of a prompt recall, so the tap also comes back later.
 TEST(Warden, RecallsATapBeforeItsLinkIsTakenBackByHand) {
-  uint64_t heard_if_impatient = 0;
-  for (uint64_t seed = 1; seed <= 40 && heard_if_impatient == 0; ++seed) {
-    EXPECT_EQ(heard_after_a_take_back(true, Plant::kNone, seed), 0);
-    heard_if_impatient = heard_after_a_take_back(true, Plant::kImpatientHook, seed);
-  }
-  EXPECT_GT(heard_if_impatient, 0);
+  EXPECT_EQ(heard_after_a_take_back(0s), 0);
+  EXPECT_EQ(heard_after_a_take_back(500ms), 0);
+  EXPECT_GT(heard_after_a_take_back(500ms, Plant::kImpatientHook), 0);
 }
 
 TEST(Warden, NoDecoyIsHeardOnTheLinkOfACutOffTapThatIsTakenBackByHand) {
-  EXPECT_EQ(heard_after_a_take_back(false), 0);
+  EXPECT_EQ(heard_after_a_take_back(1h), 0);
 }
 
 TEST(Warden, NorOnOneThatIsTakenBackWithoutNotice) {
-  const uint64_t heard = heard_after_a_take_back(false, Plant::kImpatientHook);
+  const uint64_t heard = heard_after_a_take_back(1h, Plant::kImpatientHook);
   KNOWN_BUG(3962, { EXPECT_EQ(heard, 0); });
 }
 

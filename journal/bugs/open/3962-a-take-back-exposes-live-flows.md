@@ -16,6 +16,6 @@
 **What is left.** Flows that are still alive when the link of a cut-off tap opens. When no other link works, no packet reaches their clients first, so they cannot be ended in time: either the carrier's traffic stays down, or they are exposed.
 By hand, a flow with over a second of bytes under way is still open then. A first version reset those after 0.5 s. The test heard no decoy without that either, and it would reset flows whose routes never move, so it was taken out.
 
-The simulator's judge took a client that leaves at a record for one that refused it, and a closed socket's RST for a dead flow's. Both follow any close in mid-visit. It now allows those two on the flows that were open at a take-back.
+The simulator's judge took a client that leaves at a record for one that refused it, and a closed socket's RST for a dead flow's. Both follow any close in mid-visit. It now allows those two on a flow that was open at a take-back, the first if the client accepted a close_notify, and the second behind the owner's FIN.
 
 **Test.** `Warden.NorOnOneThatIsTakenBackWithoutNotice` is expected to fail. `Warden.NoDecoyIsHeardOnTheLinkOfACutOffTapThatIsTakenBackByHand`, `Warden.RecallsATapBeforeItsLinkIsTakenBackByHand` and `StandInTest.NorDoesAnAnswerOfAWardenThatHasSinceStoppedStandingIn` show the narrowing.

@@ -594,7 +594,7 @@ void Flow::end(bool reset, Instant now) {
   const Outcome unproved = fell_back ? Outcome::kFallback : Outcome::kFailed;
   context_.host.close(socket_, reset,
                       {decoy_->name(), proved_ ? Outcome::kRefracted : unproved, orphaned_,
-                       card_.seed.bits, card_.profile->id});
+                       card_.seed.bits, card_.profile->id, closed_});
 }
 
 cover::PerSide<size_t> Flow::position() const {
