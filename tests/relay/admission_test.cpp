@@ -138,8 +138,8 @@ TEST_F(AdmissionTest, AShardThatIsStoppedHalfOfTheTimeLeavesUsersAndOrphansToOth
 // A censor could measure its packets' lateness.
 TEST_F(AdmissionTest, AShardThatIsStoppedNearlyAllTheTimeRefusesEveryFlow) {
   host.stall_often(80ms, 100ms);
-  EXPECT_EQ(refusals().front(), Outcome::kOverloaded);
-  EXPECT_EQ(refusals().back(), Outcome::kOverloaded);
+  const Outcome why = Outcome::kOverloaded;
+  EXPECT_EQ(refusals(), (Refusals{why, why, why}));
   EXPECT_FALSE(admission.is_accepting(*settings));
   host.run(1s);
   EXPECT_EQ(refusals(), Refusals{});

@@ -170,7 +170,8 @@ std::optional<Outcome> Admission::check_large_seat(const Settings& settings) con
   if (memory(settings) > kFullForLargeSeats) {
     return Outcome::kMemoryLimit;
   }
-  return lag_.own() > kLagForLargeSeats ? std::optional(Outcome::kOverloaded) : std::nullopt;
+  const bool is_late = lag_.own() > kLagForLargeSeats || is_hopelessly_late();
+  return is_late ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_surplus(const Settings& settings,
