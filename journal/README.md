@@ -244,6 +244,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [A check of the tests that changed after 0.6.0](runs/check-of-tests-after-060.md)
 - [A check of the tests that changed with final errors and queued paths](runs/check-of-tests-after-final-errors.md)
 - [A check of the tests that changed with the work on bottlenecks](runs/check-of-tests-after-the-bottlenecks.md)
+- [A check of the tests that changed with the work on stalls](runs/check-of-tests-after-the-stalls.md)
 - [A check of the tests that changed with the warden, queues and long connections](runs/check-of-tests-after-the-warden.md)
 - [What became of the checks that were eased before 0.6.0](runs/eased-checks-restored.md)
 - [A record of clients under faults, while 0.5.0 was being built](runs/fault-record-of-050.md)

@@ -171,6 +171,10 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6360: a relay's stall stretches a reordering that it plays](open/6360-a-relays-stall-stretches-a-played-reordering.md)
 - [Bug 6361: the simulator's judge misses an abort that is played as lost](open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md)
 - [Bug 6382: pages have no margin under 2 wire bytes, and miss it on mixed routes (open)](open/6382-pages-have-no-margin-on-wire.md)
+- [Bug 6503: a stream is dialled again after its relay's reboot, and its upload vanishes (open)](open/6503-a-rebooted-relays-dial-is-made-again.md)
+- [Bug 6540: a flow is given up after its up tap was cut off between watch and claim (open)](open/6540-an-up-tap-is-cut-off-before-the-claim.md)
+- [Bug 6541: a client backs off from a silent refusal only after five bursts (open)](open/6541-a-client-backs-off-after-five-bursts.md)
+- [Bug 6543: the simulator shows two violations after a take-back (open)](open/6543-two-violations-after-a-take-back.md)
 
 ## Fixed
 
@@ -1070,3 +1074,4 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6400: a trial that failed at once held up the next for 40 s (fixed)](fixed/6400-a-failed-trial-held-up-the-next.md)
 - [Bugs 6500 and 6501: a kept spelling came round again, and led to the old server](fixed/6500-a-kept-spelling-came-round-again.md)
 - [Bug 6502: a relay could be resumed between `roll`'s command and its restart](fixed/6502-a-resume-before-an-ordered-restart.md)
+- [Bug 6542: a shard that is stopped nearly all the time still admits large seats' flows (fixed)](fixed/6542-a-stopped-shard-admits-large-seats.md)

@@ -70,7 +70,7 @@ Not by the rescue. No packet waits for it, and it is over before the offer comes
 | 636000, 100 runs | 20,611; 22,657 | 0; 0 | 0; 0 | 4; 11 |
 
 - **Bug 13, which breaks P4, struck nearly twice as many runs.** It takes a claim that is open when its gate loses power, and more flows now get as far as a claim. But that explains only a seventh more; whether the rest is chance was not settled. Of four that were traced, three showed just that, and only one had a kept flight.
-- Both other violations were of P2, on flows that had a kept flight but had been taken over soundly. In one (seed 635152) the up tap was cut off for 12 s, as in bug 540. In the other (635166) a successor's only packet, most likely its reset, was played as lost, and the judge took the resets that followed for a rebooted server's.
+- Both other violations were of P2, on flows that had a kept flight but had been taken over soundly. In one (seed 635152) the up tap was cut off for 12 s ([bug 6540](../bugs/open/6540-an-up-tap-is-cut-off-before-the-claim.md)). In the other (635166) a successor's only packet, most likely its reset, was played as lost, and the judge took the resets that followed for a rebooted server's ([bug 6361](../bugs/open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md)).
 - One plain flow got no page with no clause to excuse it (635179), as did one before the change. The former was never watched: its ports were those of a flow whose gate had been unplugged.
 - Without the kept acknowledgements, 0.30% of tagged flows had `unknown_distance`. With them it was 0.03%, and before the change 0.04%.
 

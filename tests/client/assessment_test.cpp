@@ -59,6 +59,17 @@ TEST_F(AssessmentTest, ABurstOfRefusalsAtOneDecoyDoesNotStopAnotherThatIsServed)
   EXPECT_GT(pause_after_bursts(false), 3000);
 }
 
+TEST_F(AssessmentTest, OneBurstOfRefusalsStopsAClientThatNothingHasServedForAMinute) {
+  works(kB);
+  const Instant started = now_ += 1min;
+  FlowOutcome refusal = stayed_plain(started, now_ += 200ms);
+  refusal.refused = true;
+  for (int flow = 0; flow < 12; ++flow) {
+    add(kA, refusal);
+  }
+  KNOWN_BUG(6541, { EXPECT_GT(assess(log_).pause(now_) / 1ms, 3000); });
+}
+
 TEST_F(AssessmentTest, StallsThatTakeWholeBurstsAreChanceAndSlowNoFlow) {
   for (int burst = 0; burst < 20; ++burst) {
     for (int flow = 0; flow < 18; ++flow) {

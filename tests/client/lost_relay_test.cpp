@@ -560,10 +560,23 @@ TEST_F(OnlyDial, SoItDoesAfterALongPause) {
   EXPECT_TRUE(echoes(open_as([&] { world_.pause_relay(25s); }, kConnects, kConnects), "once"));
 }
 
+TEST_F(OnlyDial, ItsRefusalComesAfterAPause) {
+  EXPECT_EQ(programs_[open_as(pause_, Ending::kRefused, kConnects)].ending, Ending::kRefused);
+}
+
 TEST_F(OnlyDial, ARelayThatStaysSilentMakesAnErrorAndNoOtherDial) {
   patience_ = kLongestStall + 1s;
   const StreamId id = open_as([&] { world_.cut_relays_power(1h); }, kConnects, kConnects);
   EXPECT_EQ(programs_[id].ending, Ending::kTunnelLost);
+}
+
+// Its machine has sent no reset, so the destination still waits on the first connection.
+TEST_F(OnlyDial, NorIsAnotherMadeOnceItsRelayHasRebooted) {
+  patience_ = 20s;
+  const auto reboot = [&] { world_.cut_relays_power(10s); };
+  KNOWN_BUG(6503, {
+    EXPECT_EQ(programs_[open_as(reboot, kConnects, kConnects)].ending, Ending::kTunnelLost);
+  });
 }
 
 TEST_F(OnlyDial, AnotherIsMadeOnceItsRelayIsKnownToBeGone) {

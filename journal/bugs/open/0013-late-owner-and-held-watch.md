@@ -41,6 +41,9 @@ A flow whose relay is lost within a round trip of its grant is silent for as lon
 **Checked again without leases.** The model has today's rules, and still fails without each of the four above, and without `ONE_FORGOT`. A disk at the gate does not help either: it would have to show that a grant was *not* used, and [an old disk](0033-tap-catching-up.md#a-durable-watch-which-lost) shows that falsely.
 `refract-sim --seed 1 --runs 20 --faults wipe-tap`, whose wipes overlap, had 5 held watches beside 4,920 handoffs.
 
+**More frequent with kept flights.** With all faults and `--tap-stalls 40 0.3 --relay-stalls 40 0.3 --backplane-ms 8`, it struck 30 of 460 runs once [the gate kept the flight](../../decisions/kept-flights.md#campaigns), and 16 before. Handoffs rose by only a ninth, and whether the rest is chance is not settled.
+With the detour too, it struck 21 of the 300 runs from seed 635000, beside 73,548 handoffs. Those seeds had given 10 before either change, and 16 with kept flights alone.
+
 **Tests.** `OpenClaim.ItsRelaysWordIsNotEnough*`, `OpenClaim.ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy`, `SecondTap.*`, `OpenClaim.AnOrphanSaysWhetherItsGrantWasUsed`, `OpenClaim.AGateHasNoClientReset*`,
 `Fleet.AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied`, and the model.
 `OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.

@@ -13,6 +13,8 @@ The stream that is left behind is reset, and its request is sent only once that 
 
 ## What is left, and why
 
+That a relay is gone does not prove that it never dialled: [bug 6503](6503-a-rebooted-relays-dial-is-made-again.md).
+
 Streams to ports 80 and 443 are still dialled again: at once if the request is unacknowledged, and otherwise after 10 s.
 
 No rule serves both cases. In one run the relay reads the request, dials, and stands still before its next record. In the other it loses power just before the request arrives. The client gets the same packets in both, for as long as the pause lasts. To dial again harms the first run if the destination serves one connection, and to wait fails the second.
