@@ -1074,4 +1074,6 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6400: a trial that failed at once held up the next for 40 s (fixed)](fixed/6400-a-failed-trial-held-up-the-next.md)
 - [Bugs 6500 and 6501: a kept spelling came round again, and led to the old server](fixed/6500-a-kept-spelling-came-round-again.md)
 - [Bug 6502: a relay could be resumed between `roll`'s command and its restart](fixed/6502-a-resume-before-an-ordered-restart.md)
+- [Bug 6520: a relay that stalled half of the time finished no orphan](fixed/6520-a-stalled-relay-took-no-orphan.md)
+- [Bug 6521: after two stalls in a row, a relay's timestamps lay in the future](fixed/6521-timestamps-from-the-future.md)
 - [Bug 6542: a shard that is stopped nearly all the time still admits large seats' flows (fixed)](fixed/6542-a-stopped-shard-admits-large-seats.md)

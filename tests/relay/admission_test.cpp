@@ -132,6 +132,7 @@ TEST_F(AdmissionTest, AShardThatIsStoppedHalfOfTheTimeLeavesUsersAndOrphansToOth
   EXPECT_TRUE(admission.is_worth_leaving());
   EXPECT_EQ(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded);
   EXPECT_FALSE(admission.has_room_for_orphan(*settings));
+  EXPECT_TRUE(admission.has_room_for_orphan(*settings, true)) << "all others may stall too";
   EXPECT_EQ(refusals(), Refusals{}) << "there may be no other";
 }
 

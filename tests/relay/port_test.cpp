@@ -180,8 +180,9 @@ TEST_F(Ports, GoOnRepeatingThroughAStallButNotIntoAQueue) {
 
 class HeldPackets : public testing::Test, protected Packer {
  protected:
-  // Of two packets that were built a millisecond apart, and leave together so much later.
-  std::vector<uint32_t> timestamps_after(Duration stall) {
+  // Of two packets that were built a millisecond apart, and leave together so much later. They were
+  // `overdue` when they were built.
+  std::vector<uint32_t> timestamps_after(Duration stall, Duration overdue = 0s) {
     Port port{{7, {9, 2}}, key_of, *this};
     port.set_taps({listed(1)});
     Tap& gate = *port.find(1);
@@ -193,10 +194,11 @@ class HeldPackets : public testing::Test, protected Packer {
                                            Endpoint::parse("192.0.2.1:443").value(),
                                            Endpoint::parse("198.18.0.1:5000").value(),
                                            payload});
-      const MutableBytes room = port.prepare(gate, packet.size(), due);
+      const MutableBytes room = port.prepare(gate, packet.size(), due - overdue);
       std::ranges::copy(packet, room.begin());
       port.seal(gate, Kind::kEmit, 0, room, due);
     }
+    port.redate_overdue(due + stall);
     port.redate_overdue(due + stall);
     flush(due + stall);
     return std::exchange(stamps_, {});
@@ -218,6 +220,11 @@ class HeldPackets : public testing::Test, protected Packer {
 TEST_F(HeldPackets, AreDatedAnewAfterALongStall) {
   EXPECT_EQ(timestamps_after(50ms), (std::vector<uint32_t>{1000, 1001}));
   EXPECT_EQ(timestamps_after(2505ms), (std::vector<uint32_t>{3500, 3501}));
+}
+
+TEST_F(HeldPackets, AreNotDatedAheadForAStallBeforeTheyWereBuilt) {
+  EXPECT_EQ(timestamps_after(30ms, 600ms), (std::vector<uint32_t>{1000, 1001}));
+  EXPECT_EQ(timestamps_after(505ms, 600ms), (std::vector<uint32_t>{1500, 1501}));
 }
 
 }  // namespace

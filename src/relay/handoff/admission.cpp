@@ -305,8 +305,8 @@ std::optional<Outcome> Admission::charge_source(const Settings& settings, const 
   return refusal;
 }
 
-bool Admission::has_room_for_orphan(const Settings& settings) const {
-  return lag_.own() <= kTolerableLag && !is_stalled() && !is_hopelessly_late() &&
+bool Admission::has_room_for_orphan(const Settings& settings, bool left_over) const {
+  return lag_.own() <= kTolerableLag && (left_over || !is_stalled()) && !is_hopelessly_late() &&
          has_entry_for_dead_relay(settings);
 }
 

@@ -91,8 +91,8 @@ class Admission {
   [[nodiscard]] std::optional<Outcome> charge_source(const Settings& settings,
                                                      const IpAddress& client, Instant now);
   // An orphan has no plain connection to fall back to, so only a late shard or a full table refuses
-  // it. Its gate then offers it to another.
-  [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
+  // it. Its gate then offers it to another. A stalled shard takes only one that is `left_over`.
+  [[nodiscard]] bool has_room_for_orphan(const Settings& settings, bool left_over = false) const;
 
   // Streams wait for minutes if no flow reaches their relay, or none is greeted after its death. So
   // there are spare flows beyond `max_flows`: one for each of our tunnels, and more for a dead

@@ -201,6 +201,7 @@ void Port::measure_room(Tap& tap, Instant now) {
 
 void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now) {
   tap.pings.note_sent(kind, now);
+  dated_at_ = kind == Kind::kEmit ? now : dated_at_;
   const MutableBytes datagram{body.data() - kHeaderSize, kHeaderSize + body.size()};
   seal_datagram(self_, tap.key, tap.channel,
                 {.kind = kind, .number = number, .to = {tap.id}, .time = now}, datagram);
@@ -216,14 +217,19 @@ void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant
 void Port::redate_overdue(Instant now) {
   // Or jitter could give the next packet an earlier one, and its client would drop that.
   constexpr Duration kMargin = 5ms;
+  const Duration age = now - dated_at_;
+  if (age < backplane::kLongestQueue) {
+    return;
+  }
   sink_.revise_overdue(now, [&](MutableBytes emit, Duration late) {
+    dated_at_ = now;
     Header header;
     std::memcpy(&header, emit.data(), kHeaderSize);
     const MutableBytes packet = emit.subspan(kHeaderSize);
     const Tap* gate = find(header.to.node);
     auto segment = tcp::parse_segment(packet);
     if (gate != nullptr && segment && segment->timestamps) {
-      segment->timestamps->value += (late - kMargin) / 1ms;
+      segment->timestamps->value += (std::min(late, age) - kMargin) / 1ms;
       tcp::write_headers(*segment, packet);
       header.mac = mac_of(gate->key.mac, header, packet.data());
       std::memcpy(emit.data(), &header, kHeaderSize);

@@ -103,6 +103,8 @@ class Port {
   RouteGroup group_;
   std::map<uint16_t, size_t> claims_;
   Instant next_sounding_;
+  // When an Emit was last built or dated anew. One that is built late bears that time, not its due.
+  Instant dated_at_;
   Duration turn_ = backplane::kPingInterval;
   uint16_t relays_ = 0;
   uint32_t edition_ = 0;

@@ -484,6 +484,8 @@ struct Orphan : Restore {
 
   // A relay that lacks its visit leaves the flow to another. Empty once none has taken it for long.
   Will will;
+
+  [[nodiscard]] bool is_left_over() const { return will.bytes == Will().bytes; }
 };
 
 // Asks for a ping to a tap before its turn: the sender has started empty, or misses a neighbour.
