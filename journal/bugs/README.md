@@ -171,6 +171,7 @@ The [known issues](../../docs/known-issues.md) group open ones by cause.
 - [Bug 6360: a relay's stall stretches a reordering that it plays](open/6360-a-relays-stall-stretches-a-played-reordering.md)
 - [Bug 6361: the simulator's judge misses an abort that is played as lost](open/6361-the-judge-misses-an-abort-that-is-played-as-lost.md)
 - [Bug 6382: pages have no margin under 2 wire bytes, and miss it on mixed routes (open)](open/6382-pages-have-no-margin-on-wire.md)
+- [Bug 6460: one tap that cannot keep up with its packets takes its whole route group down (open)](open/6460-one-late-tap-takes-its-group-down.md)
 - [Bug 6503: a stream is dialled again after its relay's reboot, and its upload vanishes (open)](open/6503-a-rebooted-relays-dial-is-made-again.md)
 - [Bug 6540: a flow is given up after its up tap was cut off between watch and claim (open)](open/6540-an-up-tap-is-cut-off-before-the-claim.md)
 - [Bug 6541: a client backs off from a silent refusal only after five bursts (open)](open/6541-a-client-backs-off-after-five-bursts.md)

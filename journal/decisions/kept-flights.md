@@ -40,7 +40,7 @@ All rows have the fixes of bugs 5600, 5601 and 5602. *Detour* is the other half 
 | Detour | 10.7; 4.15; 2.04 | 19.0; 3.96; 2.27 |
 | Both | 0.2; 3.89; 1.79 | 0.6; 3.65; 1.93 |
 
-`journal/runs/stalls-of-061.md` has the same comparison on a quiet machine. Here each column is one lab on eight cores of a busy machine, with one step for each row. For comparison, bug 5602's fix alone, before that of 5601, took *Cells* from 7.3% `no_gate` to none, from 40% plain to 36%, and from 14.4 pages carried to 17.3.
+[Another run](../runs/stalls-of-061.md) has the same comparison on a quiet machine. Here each column is one lab on eight cores of a busy machine, with one step for each row. For comparison, bug 5602's fix alone, before that of 5601, took *Cells* from 7.3% `no_gate` to none, from 40% plain to 36%, and from 14.4 pages carried to 17.3.
 
 ## What it costs
 

@@ -10,4 +10,6 @@
 
 **On 60 and 80 cells** it carried [744 and 926 at most](../../runs/cells-again.md). The second run's promise check also had 4 bare resets and 1 broken fallback, which were not traced.
 
+**On 72 taps,** after the cures for stalls, it carried [1,004](../../runs/cells-under-stalls.md). What failed there is [bug 6460](6460-one-late-tap-takes-its-group-down.md).
+
 **Test.** `BackOffTest.AnAdmittedUsersPagesLoad*` is the expected failure for one such user. `./run bench design_load` shows the whole.

@@ -6,6 +6,8 @@
 
 **Cause.** Not shown. The likeliest: one poll takes 64 datagrams from the backplane, and each can hold four Emits. That is 256 frames, which is the whole ring, before its core can empty it. The test's burst is of single frames, so it would not see that.
 
+On a quiet machine, one of 39 runs lost frames: 12, from `west`.
+
 **Left to try.** Pace the link simulator's release, so that a poll finds fewer than 64; or deal a tap's frames over two rings.
 
 **Test.** None. A run that meets it fails as invalid.
