@@ -62,7 +62,7 @@ With [light decoys](../bugs/fixed/3830-chats-on-heavy-decoys-fill-the-backplane.
 | And light openers, sooner cuts, and small seats kept to light visits | **89.2%; 0.6** | |
 | All | 100%; 6.5 | **100%; 16.8**, on seed 7 |
 
-At the full size of 6,700 online, on seed 11, **100% of 34,617 lines** came within 5 s, with 42 pages a second, no failed page and no violation.
+At the full size of 6,700 online, on seed 11, **100% of 34,617 lines** came within 5 s, with 42 pages a second, no failed page and no violation. On the merged code, without the sooner cut, seed 80317 gave 99.98% of 34,667 lines and 46 pages a second.
 
 The third row lost because users now got in by a decoy of 42 KB, which counts as light, and never tried the one of 18 KB whose visits last. So a small seat tries any light decoy that is a third lighter than all that work.
 
@@ -97,3 +97,16 @@ The simulator's shard takes more light flows than a real one of the same peak, s
 | Now | 1.73 | 119% | 21 of 21 | 4.5% |
 
 The new code's rounds lost 27 pages each and the old one's 12, so their survivors were fuller. Whether that explains the plain flows was not measured.
+
+## Mixed with 0.6.0, at six times the users
+
+`bench surge --users 36 --loads 6 --speed 0.25 --seconds 70 --patience 60 --seed 51177` ran on the merged code, three labs side by side on ten cores each. The point was that each pair works at all, and each did.
+
+| Clients; relay | Pages a second | Lines within 5 s |
+|---|---|---|
+| 0.6.0; 0.6.0 | 5.3 | 98.9% |
+| New; 0.6.0 | 4.0 | 100% |
+| 0.6.0; new, twice | 1.4; 4.1 | 97.9; 98.9% |
+| New; new | 2.5 | 99.5% |
+
+**The new relay came out worse here.** The runs are short, begin with all users arriving, and one pair differs from itself threefold, so they settle nothing. But the gain above was measured only at ten times the users, on a slower machine, and before the last changes.
