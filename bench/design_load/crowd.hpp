@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <utility>
 
 #include "crowd/chat.hpp"
 #include "design_load/decoys.hpp"
