@@ -229,6 +229,7 @@ An entry is true of the time when it was written. The [manual](../README.md#docu
 - [Running the fleet on separate machines](runs/fleet-runs.md)
 - [The last figures of 0.6.0](runs/last-figures-of-060.md)
 - [One tap, and one relay, at their design load](runs/one-node.md)
+- [The speed of 0.6.1, against 0.6.0](runs/speed-of-061.md)
 - [Where the time goes when machines stall: 0.6.0](runs/stalls-of-060.md)
 - [Where the time goes when machines stall: after the cures](runs/stalls-of-061.md)
 - [Version 0.6.0 beside 5b999a08 and the first working version](runs/three-versions.md)
