@@ -9,7 +9,7 @@ The machine was a virtual one with 32 AMD EPYC cores, no IFMA and Linux 6.18.44,
 
 | Case | Old | New | Must | Runs that count |
 |---|---|---|---|---|
-| Calm pages on a core | | | No fewer | **None** |
+| Calm pages on a core, [unguided](#calm-pages-again) | 28.8; 27.9 | 29.0; 25.4 | No fewer | Two of three on each side |
 | Near decoy: plain flows | 0.61% | 0.11% | 1% | One of three |
 | The classifier, short stalls | 72.4% | 70.5% | No worse | One of three |
 | The classifier, Cells' stalls | 96.4% | 61.7% | No worse | One of two, nearly |
@@ -46,6 +46,21 @@ A run is invalid if the rig lost a frame, or its links were over 10 ms late at p
 - The nearest evidence is the last pair, which is the same load on one shard with no time withheld. Both carried 29.4 pages a second within all three limits. The new shard was 6% busier.
 - Wherever over 1% of flows stayed plain, most were `overloaded`. That includes the new run with 3.3%, which the rig's rules do not call invalid.
 - In the calm pair, old's plain flows were `watch_late`, and new's `decoy_answered`. Old met the target too, so that run does not show bug 5600 at its full size.
+
+### Calm pages again
+
+The host was calm this time, but the relay was the unguided one on both sides, so 30 pages a second nearly fill it. New is a01a2f7c.
+
+| Seed | | Carried | Failed | Median | Wire | Plain, % | Packets late, % | Shard's core |
+|---|---|---|---|---|---|---|---|---|
+| 471117 | Old, **invalid**: 128 frames lost | 22.3 | 0 | 3.56 | 2.21 | 22.8 | 30 | 0.94 |
+| | New | 29.0 | 0 | 1.66 | 1.85 | 0 | 6 | 0.86 |
+| 472234 | Old | 28.8 | 1 | 1.77 | 1.93 | 0 | 4 | 0.83 |
+| | New | 25.4 | 0 | **2.08** | 1.82 | 2.1 | 12 | 0.89 |
+| 473351 | Old | 27.9 | 0 | 1.93 | 1.84 | 0 | 6 | 0.85 |
+| | New, **invalid**: 56 frames lost | 27.6 | 0 | **2.04** | 1.82 | 1.4 | 16 | 0.90 |
+
+**"No fewer" is not shown, and new is probably a little worse.** It won on one seed and lost on two. On those two its shard was 6 to 7% busier, as in the calm pair above, and on one it refused 2% of flows as `overloaded`. Which change costs that was not traced.
 
 ## The classifier under stalls
 
